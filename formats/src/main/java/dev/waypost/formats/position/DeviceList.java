@@ -49,9 +49,13 @@ public final class DeviceList {
     return List.copyOf(ids);
   }
 
-  private static String idIn(CsvReader csv, FieldNames<PositionField> names) {
+  private static String idIn(CsvReader csv, FieldNames<PositionField> names) throws IOException {
     if (csv.mayBeComment()) {
       throw new FormatException(CsvReader.COMMENT_OR_ROW);
+    }
+    if (csv.header().size() == 1 && csv.mayBeSeveral(0)) {
+      throw new FormatException(
+          "this may be several values under one column name: name each column, or put quotes round the id");
     }
     Slice id =
         CsvWriter.unguard(

@@ -55,18 +55,36 @@ public final class CsvReader {
       if (text.skipBlanks() == TextInput.END) {
         break;
       }
-      for (char candidate : DELIMITERS) {
-        delimiter = candidate;
-        header = tryLine();
-        if (rule.isHeader(header)) {
-          return true;
+      // Names are known without their punctuation, so `Device;Name` could pass for one of them.
+      for (boolean mayHoldDelimiters : new boolean[] {false, true}) {
+        for (char candidate : DELIMITERS) {
+          delimiter = candidate;
+          header = tryLine();
+          if (rule.isHeader(mayHoldDelimiters && header.size() > 1 ? header : undividedNames())) {
+            return true;
+          }
+          widest = header.size() > widest.size() ? header : widest;
         }
-        widest = header.size() > widest.size() ? header : widest;
       }
       text.skipLine(0);
     }
     header = widest;
     return false;
+  }
+
+  private List<String> undividedNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < header.size(); i++) {
+      names.add(mayBeSeveral(i) ? "" : header.get(i));
+    }
+    return names;
+  }
+
+  /// Whether another delimiter would divide this value of the current record.
+  public boolean mayBeSeveral(int column) throws IOException {
+    Slice value = text.view(view, starts[column], ends[column]);
+    return value.chars().anyMatch(c -> String.valueOf(DELIMITERS).indexOf(c) >= 0)
+        && !isQuoted(column);
   }
 
   private List<String> tryLine() throws IOException {
@@ -191,14 +209,21 @@ public final class CsvReader {
       return false;
     }
     List<String> line = values();
-    if (!rule.isHeader(line)
-        || rule.mayBeRow(line, header)
-        || (!hasRowsUnderHeader && rule.isLabels(line, header))) {
+    if (!rule.isHeader(line)) {
+      return false;
+    }
+    boolean wasTitle = !hasRowsUnderHeader && filled(header) == 1 && filled(line) > 1;
+    if (!wasTitle
+        && (rule.mayBeRow(line, header) || (!hasRowsUnderHeader && rule.isLabels(line, header)))) {
       return false;
     }
     header = line;
     hasRowsUnderHeader = false;
     return true;
+  }
+
+  private static long filled(List<String> line) {
+    return line.stream().filter(name -> !name.isEmpty()).count();
   }
 
   private boolean isFiller() {

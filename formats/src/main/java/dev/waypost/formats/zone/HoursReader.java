@@ -5,23 +5,20 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.LenientJson;
-import dev.waypost.formats.zone.OpeningHours.Window;
-import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,10 +28,8 @@ final class HoursReader {
   private static final int MOST_LINES = 100;
   private static final int MOST_CLOSED_DAYS = 1_000;
   private static final int MOST_CHARS = 20_000;
-  private static final int DAY_MINUTES = 24 * 60;
   private static final List<String> MEMBERS = List.of("timezone", "weekly", "closed");
-  private static final Pattern LINE = Pattern.compile("([^0-9]+?):? *([0-9].*)");
-  private static final Pattern TIME = Pattern.compile("([0-9]{1,2})[:.]([0-5][0-9])");
+  private static final Pattern CLOSED = Pattern.compile("closed[-:=, ]*(.*)");
   private static final Map<String, String> TIMEZONES =
       ZoneId.getAvailableZoneIds().stream().collect(toMap(HoursReader::plain, id -> id));
 
@@ -43,7 +38,17 @@ final class HoursReader {
 
   private HoursReader() {}
 
+  /// For hours that are being saved.
   static Read read(String text) {
+    return read(text, WeeklyLine::requireOneMeaning);
+  }
+
+  /// Hours that were once saved keep the meaning that they got then.
+  static Read readSaved(String text) {
+    return read(text, _ -> {});
+  }
+
+  private static Read read(String text, Consumer<List<WeeklyLine>> check) {
     if (text.length() > MOST_CHARS) {
       throw mistake("may have %d characters at most".formatted(MOST_CHARS));
     }
@@ -69,10 +74,12 @@ final class HoursReader {
     ObjectNode stored = LenientJson.Trees.MAPPER.createObjectNode().put("timezone", timezone);
     weekly.forEach(stored.putArray("weekly")::add);
     closed.forEach(day -> stored.withArrayProperty("closed").add(day));
+    List<WeeklyLine> lines = weekly.stream().map(WeeklyLine::of).toList();
+    check.accept(lines);
     var hours =
         new OpeningHours(
             ZoneId.of(timezone),
-            weekly.stream().flatMap(line -> windows(line).stream()).distinct().toList(),
+            lines.stream().flatMap(WeeklyLine::windows).distinct().toList(),
             closed.stream().map(HoursReader::date).collect(toUnmodifiableSet()));
     return new Read(hours, stored.toString());
   }
@@ -81,6 +88,7 @@ final class HoursReader {
     try {
       return LenientJson.Trees.MAPPER
           .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .readTree(text);
     } catch (JsonProcessingException e) {
       throw mistake("is no JSON object: " + LenientJson.cause(e));
@@ -91,9 +99,10 @@ final class HoursReader {
     ObjectNode parts = LenientJson.Trees.MAPPER.createObjectNode();
     for (String part : text.split("[;\\r\\n]", -1)) {
       String words = plain(part);
-      if (words.startsWith("closed")) {
-        Arrays.stream(words.split("[:, ]+", -1))
-            .skip(1)
+      Matcher closed = CLOSED.matcher(words);
+      if (closed.matches()) {
+        Arrays.stream(closed.group(1).split("[, ]+", -1))
+            .filter(day -> !day.isEmpty())
             .forEach(parts.withArrayProperty("closed")::add);
       } else if (!parts.has("timezone") && words.matches("[^ :]+")) {
         parts.put("timezone", part.strip());
@@ -120,64 +129,6 @@ final class HoursReader {
     return items.stream().map(item -> plain(item.asText())).toList();
   }
 
-  private static List<Window> windows(String line) {
-    Matcher parts = LINE.matcher(line);
-    if (!parts.matches()) {
-      throw mistake(
-          "has %s, which is not days and times such as mon-fri 07:00-17:00".formatted(quote(line)));
-    }
-    Set<DayOfWeek> days = days(parts.group(1));
-    List<Window> windows = new ArrayList<>();
-    for (String span : parts.group(2).split(" ?, ?| ", -1)) {
-      String[] ends = span.split("-", -1);
-      if (ends.length != 2) {
-        throw mistake("has %s, which is not two times such as 07:00-17:00".formatted(quote(span)));
-      }
-      int from = minute(ends[0]);
-      int to = minute(ends[1]);
-      if (from == to || from == DAY_MINUTES) {
-        throw mistake(
-            "has %s, which could mean no time or all day; write 00:00-24:00 for all day"
-                .formatted(quote(span)));
-      }
-      days.forEach(day -> windows.add(new Window(day, from, to > from ? to : to + DAY_MINUTES)));
-    }
-    return windows;
-  }
-
-  private static Set<DayOfWeek> days(String list) {
-    Set<DayOfWeek> days = EnumSet.noneOf(DayOfWeek.class);
-    for (String range : list.replace("daily", "mon-sun").split(" ?, ?| ", -1)) {
-      String[] ends = range.split("-", 2);
-      DayOfWeek last = day(ends[ends.length - 1]);
-      for (DayOfWeek day = day(ends[0]); day != last; day = day.plus(1)) {
-        days.add(day);
-      }
-      days.add(last);
-    }
-    return days;
-  }
-
-  private static DayOfWeek day(String name) {
-    return Arrays.stream(DayOfWeek.values())
-        .filter(day -> name.length() >= 2 && plain(day.name()).startsWith(name))
-        .findAny()
-        .orElseThrow(
-            () -> mistake("has %s, which is no day from mon to sun".formatted(quote(name))));
-  }
-
-  private static int minute(String time) {
-    Matcher parts = TIME.matcher(time);
-    int minute =
-        parts.matches()
-            ? 60 * Integer.parseInt(parts.group(1)) + Integer.parseInt(parts.group(2))
-            : Integer.MAX_VALUE;
-    if (minute > DAY_MINUTES) {
-      throw mistake("has %s, which is no time from 00:00 to 24:00".formatted(quote(time)));
-    }
-    return minute;
-  }
-
   private static LocalDate date(String text) {
     try {
       return LocalDate.parse(text);
@@ -195,7 +146,7 @@ final class HoursReader {
         .toLowerCase(Locale.ROOT);
   }
 
-  private static FormatException mistake(String cause) {
+  static FormatException mistake(String cause) {
     return new FormatException(
         "opening_hours " + cause + "; if it is your own property, give --property opening_hours=");
   }

@@ -26,7 +26,7 @@ public record OpeningHours(ZoneId timezone, List<Window> windows, Set<LocalDate>
 
   /// From [dev.waypost.geo.zone.ZoneTerms#openingHours].
   public static OpeningHours ofStored(String json) {
-    return HoursReader.read(json).hours();
+    return HoursReader.readSaved(json).hours();
   }
 
   public boolean isOpenAt(long millis) {

@@ -84,4 +84,9 @@ final class ZoneDraft {
   static FormatException tooManyVertices(long count) {
     return new FormatException("it has " + count + " vertices; the limit is " + Shape.MAX_VERTICES);
   }
+
+  /// Whether it is a revision in an export of history, which nobody has typed.
+  boolean isFromHistory() {
+    return revision > 0 && editedAt != null;
+  }
 }

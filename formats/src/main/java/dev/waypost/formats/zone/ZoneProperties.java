@@ -108,8 +108,10 @@ final class ZoneProperties {
 
   private ZoneTerms terms() {
     String hours = text(ZoneField.OPENING_HOURS);
+    Function<String, HoursReader.Read> reader =
+        draft.isFromHistory() ? HoursReader::readSaved : HoursReader::read;
     return new ZoneTerms(
-        hours == null || Numbers.isMissing(hours) ? null : HoursReader.read(hours).json(),
+        hours == null || Numbers.isMissing(hours) ? null : reader.apply(hours).json(),
         Boolean.TRUE.equals(flag(ZoneField.LOCKED)));
   }
 

@@ -260,8 +260,8 @@ public final class ZoneReader implements Closeable {
 
     /// Other programs may use the name too.
     private @Nullable Long editedAtMillis() {
-      return draft.revision > 0 && draft.editedAt != null
-          ? options.times().millis(draft.editedAt, "edited_at")
+      return draft.isFromHistory()
+          ? options.times().millis(Objects.requireNonNull(draft.editedAt), "edited_at")
           : null;
     }
 

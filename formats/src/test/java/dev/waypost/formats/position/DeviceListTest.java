@@ -17,6 +17,14 @@ class DeviceListTest {
       strings = {
         "device\nżuk 1\n007\n",
         "Trailers in May\r\n\r\nOwner;Vehicle ID\r\nAnna; żuk\u00a01 \r\n;\r\nJan;\"007\"\r\nEwa;007",
+        "Device;Name\nżuk 1;Curtain\n007;Reefer",
+        "Device\tName\nżuk 1\tCurtain\n007\tReefer",
+        "Vehicle|No\nżuk 1|1\n007|2",
+        "Device;Name, first\nżuk 1;Curtain\n007;Reefer",
+        "#;device\n1;żuk 1\n2;007",
+        "device;\nżuk 1;\n007;",
+        "\"Device, name\"\nżuk 1\n007",
+        "Tracker;;\nNo;Device;Owner\n1;żuk 1;Anna\n2;007;Jan",
         "device\tnote\nz\u0307uk 1\ta, b\ndevice\tnote\n007\t"
       })
   void aListIsTheSameHoweverItWasSaved(String file) throws IOException {
@@ -34,6 +42,8 @@ class DeviceListTest {
           ''                          | it is empty
           ```csv/device/t1/```        | line 4: this looks like the end of a block
           device,owner/t1,Anna/,Jan   | line 3: device is missing
+          Unique;ID/7;t1              | found no device column
+          device/t1/t2;Reefer         | line 3: this may be several values
           imei/3.56938E+14            | line 2
           """)
   void aDoubtfulOneIsRefused(String lines, String cause) {

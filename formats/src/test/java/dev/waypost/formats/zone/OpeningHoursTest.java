@@ -99,6 +99,10 @@ class OpeningHoursTest {
         STORED,
         "Europe/Warsaw; mon-fri 07:00-17:00; sat 22:00-06:00; closed 2026-12-25",
         " europe/warsaw;Monday – Friday: 7:00 – 17:00;Sat\u00a022.00-6.00; Closed: 2026-12-25;",
+        "Europe/Warsaw; mon-fri 7:00-17:00; sat 22:00-6:00; Closed - 2026-12-25",
+        "Europe/Warsaw; mon-fri 7:00-17:00; sat 22:00-6:00; Closed \u2013 2026-12-25,",
+        "Europe/Warsaw; mon-fri 7:00-17:00; sat 22:00-6:00; closed=2026-12-25",
+        "Europe/Warsaw; mon-fri 7:00-17:00; sat 22:00-6:00; closed2026-12-25",
         "Europe/Warsaw\r\nmon,tue,wed-fri 07:00-17:00\r\nsat 22:00-06:00\r\nclosed 2026-12-25"
       })
   void aCellHoldsThemAsTheyAreTyped(String cell) throws IOException {
@@ -120,12 +124,51 @@ class OpeningHoursTest {
           "UTC; mon 07:00-07:00"                                 | no time or all day
           "UTC; mon 07:00"                                       | not two times
           "UTC; mon 07:00-17:00; closed 25.12.2026"              | no date such as
+          "UTC; mon 07:00-17:00; Closed - Sunday"                | no date such as
+          "UTC; mon-fri 8:00-5:00"                               | 12-hour clock
+          "UTC; mon-fri 08:00-5:30"                              | 12-hour clock
+          "UTC; mon-fri 12:30-11:00"                             | 12-hour clock
+          "UTC; mon-fri 8:00-12:00, 6:00-9:00"                   | 12-hour clock
+          "UTC; mon-fri 8:00-12:00; mon-fri 1:00-5:00"           | 12-hour clock
+          "UTC; Mo-Fr 07:00-18:00; Fr 07:00-13:00"               | add to it or replace it
+          "UTC; Mo-Fr 08:00-18:00; Fr 07:00-13:00"               | add to it or replace it
+          "UTC; Fr 07:00-13:00; Mo-Fr 07:00-18:00"               | add to it or replace it
+          "UTC; Mo-Fr 07:00-18:00; Fr 07:00-18:00"               | add to it or replace it
           {"timezone": "UTC", "weekly": [7]}                     | a list of texts
           {"timezone": "UTC", "weekly": [], "holidays": ["x"]}   | holidays
           """)
   void aMistakeIsRefusedByZoneAndCause(String hours, String cause) {
     assertThatThrownBy(() -> read(feature("\"opening_hours\": " + hours)))
         .hasMessageContainingAll("depot", "opening_hours", cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mon 08:00-05:00                       | 21
+          mon 22:00-24:00, 01:00-05:00          | 6
+          mon 7:00-11:00, 13:00-2:00            | 17
+          mon 5:00-13:00                        | 8
+          mon-tue 07:00-12:00; tue 13:00-17:00  | 14
+          mon-tue 08:00-17:00; tue 08:00-20:00  | 21
+          mon-tue 08:00-17:00; tue-wed 8:00-17:00 | 27
+          """)
+  void hoursWithOneMeaningAreRead(String weekly, int hoursInAWeek) {
+    OpeningHours hours = HoursReader.read("UTC; " + weekly).hours();
+    assertThat(Duration.ofMillis(hours.openMillis(0, 7 * 86_400_000L))).hasHours(hoursInAWeek);
+  }
+
+  @Test
+  void savedHoursOfTwoMeaningsKeepTheOneThatTheyGot() throws IOException {
+    String saved = "{\"timezone\":\"UTC\",\"weekly\":[\"thu 8:00-5:00\",\"thu 9:00-13:00\"]}";
+    assertThat(OpeningHours.ofStored(saved).openMillis(0, 2 * 86_400_000L))
+        .isEqualTo(21 * 3_600_000);
+
+    String revision = "{\"revision\": 2, \"edited_at\": \"2026-03-01T00:00:00Z\", ";
+    Zone zone = read(revision + feature("\"opening_hours\": " + saved).substring(1));
+    assertThat(zone.rules().terms().openingHours()).isEqualTo(saved);
   }
 
   @Test
