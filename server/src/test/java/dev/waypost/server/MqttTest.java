@@ -290,6 +290,25 @@ class MqttTest {
     assertIsWhole(nodes.shards.saved().stream().distinct().toList(), 200);
   }
 
+  @Test
+  void aRefusedMessageThatIsReleasedAllTheSameIsNoSuccess() throws Exception {
+    nodes.shards.limited = row -> row.device().equals("new");
+    try (var gateway = new MqttPublisher(nodes)) {
+      gateway.properties.add(new MqttProperties.UserProperty("refusals", "answer"));
+      gateway.connect(key, MQTT_5);
+      List<Integer> reasons = new ArrayList<>();
+      for (String device : List.of("known", "new", "known")) {
+        var publishing = MqttPublisher.publishing("positions/" + device, fix(1));
+        gateway.write(gateway.encode(publishing.qos(MqttQoS.EXACTLY_ONCE).messageId(7).build()));
+        assertThat(gateway.acknowledged()).isEqualTo(7);
+        gateway.write(new byte[] {0x62, 2, 0, 7}); // PUBREL
+        byte[] completion = gateway.read();
+        reasons.add(completion.length > 2 ? completion[2] & 0xff : 0);
+      }
+      assertThat(reasons).containsExactly(0, 0x92, 0);
+    }
+  }
+
   /// Nothing is acknowledged at QoS 0, so nothing has to wait for what is refused.
   @Test
   void atQos0ADeviceOverALimitCostsNoOtherItsPositions() throws Exception {

@@ -219,6 +219,32 @@ class OsmAndTest {
   }
 
   @Test
+  void ownTracksIsRefusedSoThatAnIphoneKeepsItsFix() throws Exception {
+    nodes.shards.limited = _ -> true;
+    HttpResponse<String> answer =
+        http.send(
+            HttpRequest.newBuilder(URI.create(nodes.url(0) + "/v1/osmand/" + key))
+                .headers("X-Limit-U", "jane", "X-Limit-D", "phone")
+                .POST(
+                    HttpRequest.BodyPublishers.ofString(
+                        "{\"_type\": \"location\", \"tst\": 1772352000, \"lat\": 52, \"lon\": 21}"))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(answer.headers().firstValue("Retry-After")).isPresent();
+    assertThat(answer.body()).contains("\"status\":503", "\"limit\"");
+  }
+
+  @Test
+  void anEmptyMessageHoldsUpNoFixBehindIt() throws Exception {
+    for (String query : List.of("", "?u=jane&d=phone")) {
+      assertThat(post(query, "").body()).isEqualTo("{\"saved\":0,\"malformed\":[]}");
+    }
+    assertThat(post("?lat=52&lon=21", "").statusCode()).isEqualTo(400);
+  }
+
+  @Test
   void aLongBatchIsAcceptedOnlyIfEveryPartIsSaved() throws Exception {
     nodes.shards.limited = row -> row.seq() == 150_000;
     assertThat(post("?id=van", longBatch("}")).statusCode()).isEqualTo(429);

@@ -46,8 +46,15 @@ public final class Replies {
       askToReconnect(response, problem);
       return;
     }
-    byte[] body = explain(problem, accept, response.headers());
-    response.setStatusCode(problem.status()).end(Buffer.buffer(body));
+    Problem told =
+        problem.isTransient() && isFromOwnTracks(request) ? problem.asUnavailable() : problem;
+    byte[] body = explain(told, accept, response.headers());
+    response.setStatusCode(told.status()).end(Buffer.buffer(body));
+  }
+
+  /// On an iPhone that app always sends this header, and throws its fix away at any 4xx.
+  private static boolean isFromOwnTracks(HttpServerRequest request) {
+    return request.headers().contains("X-Limit-D");
   }
 
   /// An EventSource gives up for good at any status but 200, and comes back after an empty stream.

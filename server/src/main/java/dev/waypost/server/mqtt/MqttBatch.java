@@ -75,11 +75,10 @@ final class MqttBatch {
   }
 
   /// Versions before MQTT 5 have no place for the reason.
-  static MqttMessage receipt(MqttMessageType type, int packetId, MqttReasonCodes.PubAck reason) {
+  static MqttMessage receipt(MqttMessageType type, int packetId, byte reason) {
     return new MqttMessage(
         new MqttFixedHeader(type, false, MqttQoS.AT_MOST_ONCE, false, 0),
-        new MqttPubReplyMessageVariableHeader(
-            packetId, reason.byteValue(), MqttProperties.NO_PROPERTIES));
+        new MqttPubReplyMessageVariableHeader(packetId, reason, MqttProperties.NO_PROPERTIES));
   }
 
   /// The most that it holds besides the publications: one's text, and a part in a growing buffer.
@@ -145,13 +144,18 @@ final class MqttBatch {
     return next == publications.size();
   }
 
-  List<MqttMessage> receipts() {
+  /// @param unreleased where refusals are answered, takes the ids of QoS 2 that were not refused
+  List<MqttMessage> receipts(BitSet unreleased) {
     List<MqttMessage> receipts = new ArrayList<>();
     for (int i = 0; i < publications.size(); i++) {
       int id = publications.get(i).packetId();
       switch (publications.get(i).qos()) {
-        case AT_LEAST_ONCE -> receipts.add(receipt(MqttMessageType.PUBACK, id, reasonFor(i)));
-        case EXACTLY_ONCE -> receipts.add(receipt(MqttMessageType.PUBREC, id, reasonFor(i)));
+        case AT_LEAST_ONCE ->
+            receipts.add(receipt(MqttMessageType.PUBACK, id, reasonFor(i).byteValue()));
+        case EXACTLY_ONCE -> {
+          unreleased.set(id, answersRefusals && !overLimit.get(i));
+          receipts.add(receipt(MqttMessageType.PUBREC, id, reasonFor(i).byteValue()));
+        }
         default -> {}
       }
     }

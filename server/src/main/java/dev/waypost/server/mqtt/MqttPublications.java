@@ -11,9 +11,12 @@ import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.problem.Problem;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.codec.mqtt.MqttMessageType;
+import io.netty.handler.codec.mqtt.MqttReasonCodes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +64,8 @@ final class MqttPublications {
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
   private final List<MqttTurn> saving = new ArrayList<>();
   private final MqttLinger linger = new MqttLinger(System.nanoTime());
+
+  private final BitSet unreleased = new BitSet(0);
 
   /// Ends the gathering that [#linger] has asked for.
   private @Nullable Future<?> lingering;
@@ -153,6 +158,17 @@ final class MqttPublications {
       linger.onArrived(System.nanoTime());
       saveNext();
     }
+  }
+
+  /// Answers a PUBREL. Paho for Python also releases a message that was refused, on this connection
+  /// or the next, and tells its program only of this answer.
+  MqttMessage release(int packetId) {
+    var reason =
+        answersRefusals && !unreleased.get(packetId)
+            ? MqttReasonCodes.PubComp.PACKET_IDENTIFIER_NOT_FOUND
+            : MqttReasonCodes.PubComp.SUCCESS;
+    unreleased.clear(packetId);
+    return MqttBatch.receipt(MqttMessageType.PUBCOMP, packetId, reason.byteValue());
   }
 
   /// Holds memory for bytes that came unasked: a record of TLS, or all that a client wrote before
@@ -290,7 +306,7 @@ final class MqttPublications {
   }
 
   private void acknowledge(MqttBatch batch) {
-    connection.write(batch.receipts());
+    connection.write(batch.receipts(unreleased));
     saving.forEach(MqttTurn::end);
     endBatch();
     gatherOn();

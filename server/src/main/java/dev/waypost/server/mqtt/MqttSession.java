@@ -289,7 +289,7 @@ final class MqttSession extends SimpleChannelInboundHandler<Object>
       }
       case PUBREL -> {
         int id = ((MqttMessageIdVariableHeader) packet.variableHeader()).messageId();
-        reply(MqttBatch.receipt(MqttMessageType.PUBCOMP, id, MqttReasonCodes.PubAck.SUCCESS));
+        reply(publications.release(id));
       }
       case PINGREQ -> reply(MqttMessage.PINGRESP);
       case SUBSCRIBE -> {

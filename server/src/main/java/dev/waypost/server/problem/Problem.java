@@ -107,6 +107,13 @@ public final class Problem extends WaypostException {
     return this;
   }
 
+  /// The same refusal as a 503.
+  public Problem asUnavailable() {
+    var same = new Problem(UNAVAILABLE, detail(), retryAfter());
+    same.extensions.putAll(extensions);
+    return same;
+  }
+
   /// Says that a batch was refused only for the rows that begin at these offsets.
   public Problem concerning(BitSet offsets) {
     rows = offsets;

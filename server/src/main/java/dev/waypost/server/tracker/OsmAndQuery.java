@@ -26,6 +26,7 @@ import dev.waypost.server.problem.Problem;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -143,6 +144,10 @@ final class OsmAndQuery {
   /// A name that is not the protocol's may have another meaning, and must not cost the fix.
   private static @Nullable String ifNumber(@Nullable String text) {
     return Double.isNaN(Numbers.orNaN(text)) ? null : text;
+  }
+
+  boolean onlyNamesItsSender() {
+    return Set.of("u", "d", "device", "operator").containsAll(parameters.keySet());
   }
 
   @Nullable String operator() {

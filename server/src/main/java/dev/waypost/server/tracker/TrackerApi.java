@@ -113,7 +113,7 @@ public final class TrackerApi {
         readOsmAndJson(call, body, options, out, refused);
       } else if (body.length > MessageReader.MAX_MESSAGE_BYTES) {
         refused.accept(MessageReader.TOO_LARGE);
-      } else {
+      } else if (!isEmptyMessage(call, body)) {
         String userAgent = call.request().getHeader("User-Agent");
         var fix = new OsmAndQuery(call.request().query(), new String(body, UTF_8), userAgent);
         // Where the key or the URL has named the operator, a tracker means its mobile network.
@@ -128,6 +128,13 @@ public final class TrackerApi {
     } catch (IOException | RuntimeException e) {
       refused.accept(MessageReader.causeOf(e));
     }
+  }
+
+  /// OwnTracks posts one when a contact is cleared, and sends no fix until it is accepted.
+  private static boolean isEmptyMessage(Call call, byte[] body) {
+    return body.length == 0
+        && call.request().method().equals(POST)
+        && new OsmAndQuery(call.request().query(), "").onlyNamesItsSender();
   }
 
   private long nowMillis() {
