@@ -233,7 +233,7 @@ class RetirementTest {
     trip.stay(OUT, 20).seq = 1;
     retire(TRUCK).stay(IN, 2);
     assertThat(trip.engine.queries().usage(OPERATOR).get(OPERATOR).heapBytes())
-        .isBetween(500L, 2_000L);
+        .isBetween(2_000L, 3_000L);
     byte[] state = Replica.bytes(trip.engine.capture());
     Engine restored =
         Engine.restore(

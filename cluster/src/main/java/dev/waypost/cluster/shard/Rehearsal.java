@@ -9,6 +9,7 @@ import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
+import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.legacy.LegacyEngine;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.ByteReader;
@@ -44,6 +45,13 @@ public final class Rehearsal {
   private static final int PERIODS = 30;
   private static final int ENTRIES_A_PERIOD = 10;
   private static final int STEP_MILLIS = Troupe.PERIOD_MILLIS / ENTRIES_A_PERIOD;
+
+  /// A position among more zones than this is left out, as the whole troupe would open that many
+  /// episodes each in one entry.
+  private static final int MOST_ZONES_NEAR = 512;
+
+  /// An act ends once it has so many, which bounds its open episodes too.
+  static final int MOST_ALERT_BYTES = 8 << 20;
 
   private static final int ACTS_A_DISASTER = 4;
   private static final int VEHICLES_A_BACKLOG = 12;
@@ -84,15 +92,27 @@ public final class Rehearsal {
 
   AlertWriter play(ZoneCatalog zones, long version, long nowMillis, BooleanSupplier idle)
       throws IOException {
-    var troupe = new Troupe(zones.revisions(), zones.revisions().endOf(version), VEHICLES, random);
+    var troupe = troupeAmong(zones, zones.revisions().endOf(version));
     return play(troupe, zones, version, null, nowMillis, idle);
   }
 
   AlertWriter playDisaster(long nowMillis, BooleanSupplier idle) throws IOException {
     var scenery = new Scenery(spill.apart(), nowMillis - Limits.DAY, random);
     ZoneCatalog zones = scenery.zones();
-    var troupe = new Troupe(zones.revisions(), scenery.sites(), VEHICLES, random);
+    var troupe = troupeAmong(zones, scenery.sites());
     return play(troupe, zones, zones.version(), scenery, nowMillis, idle);
+  }
+
+  private Troupe troupeAmong(ZoneCatalog zones, int homes) {
+    ZoneProbe probe = zones.newProbe();
+    return new Troupe(
+        zones.revisions(),
+        homes,
+        VEHICLES,
+        random,
+        at ->
+            probe.zonesNear(zones.operator(at.operator()), at.lonE7(), at.latE7())
+                <= MOST_ZONES_NEAR);
   }
 
   /// @param scenery that of the zones, if a disaster is to strike
@@ -118,7 +138,7 @@ public final class Rehearsal {
     var batch = new PositionBatch();
     var alerts = new AlertWriter();
     for (int entry = 0; entry < PERIODS * ENTRIES_A_PERIOD; entry++) {
-      if (!idle.getAsBoolean()) {
+      if (alerts.size() > MOST_ALERT_BYTES || !idle.getAsBoolean()) {
         return alerts;
       }
       long millis = nowMillis + (long) entry * STEP_MILLIS;

@@ -7,6 +7,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,9 @@ final class Troupe {
         return;
       }
       Position position = next(millis);
+      if (!isWanted.test(position)) {
+        return;
+      }
       Position overtaken = delayed;
       int luck = random.nextInt(200);
       delayed = luck < 2 ? position : null;
@@ -129,11 +133,19 @@ final class Troupe {
   }
 
   private final RandomGenerator random;
+  private final Predicate<Position> isWanted;
   private final List<Vehicle> vehicles = new ArrayList<>();
 
   /// @param homes the vehicles are at home in the first so many revisions
-  Troupe(Revisions revisions, int homes, int size, RandomGenerator random) {
+  /// @param isWanted a live position that fails it is lost
+  Troupe(
+      Revisions revisions,
+      int homes,
+      int size,
+      RandomGenerator random,
+      Predicate<Position> isWanted) {
     this.random = random;
+    this.isWanted = isWanted;
     for (int i = 0; i < size; i++) {
       int revision = random.nextInt(homes);
       if (!revisions.deleted(revision)) {

@@ -12,13 +12,18 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertItems;
+import dev.waypost.model.AlertWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RehearsalTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
@@ -98,6 +103,24 @@ class RehearsalTest {
 
     assertThat(asked).hasValue(40);
     assertThat(alerts).isNotEmpty().allMatch(alert -> alert.timeMillis() < NOW_MILLIS + 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3_000})
+  void stackedZonesRaiseNoMoreAlertsThanASmallHeapHolds(int stacked) throws IOException {
+    CatalogWriter writer = CatalogWriter.inMemory();
+    writer.edit(
+        1_000,
+        IntStream.range(0, stacked)
+            .mapToObj(
+                i -> Zone.of("acme", new UUID(i, i).toString(), Shape.circle(21, 52, 2_000 + i)))
+            .toList());
+    ZoneCatalog zones = writer.catalog();
+
+    AlertWriter alerts =
+        new Rehearsal(Spill.HEAP).play(zones, zones.version(), NOW_MILLIS, () -> true);
+
+    assertThat(alerts.size()).isLessThan(2 * Rehearsal.MOST_ALERT_BYTES);
   }
 
   @Test

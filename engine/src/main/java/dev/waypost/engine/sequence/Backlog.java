@@ -56,6 +56,10 @@ public final class Backlog {
       lowestSerial = fix.serial;
     }
 
+    long heapBytes() {
+      return 64L + Fix.HEAP_BYTES + (rest == null ? 0 : Fix.HEAP_BYTES + 40 + rest.array().length);
+    }
+
     Block seal(Spill spill) {
       return new Block(
           new Mark(lowestEpoch, lowestSeq, lowestMillis), lowestSerial, spill.seal(encode()));
@@ -101,7 +105,7 @@ public final class Backlog {
 
   /// An estimate.
   public long heapBytes() {
-    return 300L + (tail == null ? 0 : 32L * tail.size) + 200L * blocks.size();
+    return 80 + (tail == null ? 0 : tail.heapBytes()) + 200L * blocks.size();
   }
 
   /// `turn` is its number in the order of arrival.

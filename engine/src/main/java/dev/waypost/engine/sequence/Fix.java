@@ -18,6 +18,9 @@ public final class Fix {
 
   private static final Fix ZERO = new Fix();
 
+  /// What one takes of the heap.
+  public static final int HEAP_BYTES = 112;
+
   /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until the order stage sets ours.
   public long epoch;
 

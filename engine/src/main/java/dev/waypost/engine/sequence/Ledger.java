@@ -250,7 +250,7 @@ public final class Ledger {
   /// An estimate.
   public long heapBytes() {
     return 200L * (1 + judged.size() + spent.size() + ties.size())
-        + 112L * unheard.fixes.size()
+        + (long) Fix.HEAP_BYTES * unheard.fixes.size()
         + Doubted.ENTRY_BYTES * dismissed.size()
         + (doubted == null ? 0 : doubted.heapBytes())
         + held.heapBytes()

@@ -412,9 +412,9 @@ public final class Run {
     return epoch + fromPlace + datedMillis + number;
   }
 
-  /// An estimate.
+  /// An estimate, with its [Gap].
   public long heapBytes() {
-    return 160 + (rows == null ? 0 : rows.heapBytes());
+    return 240 + (rows == null ? 0 : rows.heapBytes());
   }
 
   public void writeTo(StateWriter out) {

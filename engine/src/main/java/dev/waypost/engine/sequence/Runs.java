@@ -21,6 +21,7 @@ public final class Runs {
   public static final int FEW = 24;
 
   private static final int NEIGHBOURS = 4;
+  private static final int TREE_ENTRY_BYTES = 40;
 
   private static final Comparator<Run> BY_SEQ =
       (a, b) ->
@@ -71,7 +72,7 @@ public final class Runs {
 
   /// An estimate.
   public long heapBytes() {
-    return 100 + heapBytes;
+    return 100 + heapBytes + (many == null ? 0 : 200 + 2L * TREE_ENTRY_BYTES * count());
   }
 
   /// A run must not be changed while it is here, but for its `gap` and `floor`.

@@ -1,5 +1,7 @@
 package dev.waypost.engine.state;
 
+import dev.waypost.engine.sequence.Fix;
+
 /// Keeps one operator's [Usage] as it changes. It is no part of the engine's state, and is counted
 /// afresh from a `Snapshot`.
 public final class Tally {
@@ -11,7 +13,6 @@ public final class Tally {
   private static final int PAIRS_IN_CELL = 3;
 
   private static final int PAIR_BYTES = 48;
-  private static final int FIX_BYTES = 112;
   private static final int PULSE_BYTES = 120;
 
   public long devices;
@@ -70,7 +71,7 @@ public final class Tally {
   void countOverflow(Device device, int sign) {
     long positions = (long) sign * device.rows.suspects.overflow(device.index());
     heldPositions += positions;
-    extraBytes += positions * FIX_BYTES;
+    extraBytes += positions * Fix.HEAP_BYTES;
   }
 
   /// Brings the totals up to date with a device's extras.
