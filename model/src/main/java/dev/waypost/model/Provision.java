@@ -267,7 +267,7 @@ public enum Provision {
   /// however many of its positions are held or remembered.
   A_FAULT_NEEDS_A_CONTRADICTION(Rules.V7),
 
-  /// A device that goes on past its gaps does not hold positions for as long as we are behind.
+  /// A device that goes on past its gaps while we are behind holds its positions in a few runs.
   HELD_POSITIONS_ARE_BOUNDED(Rules.V7),
 
   /// A late visit is listed once, and gets its alerts wherever the pair's order allows.

@@ -445,6 +445,9 @@ final class Intake {
   private Taken hold(Ledger ledger, Run position, Neighbours near, Rhythm rhythm) {
     long timeMillis = position.fromMillis;
     Run around = near.around();
+    if (around != null && around.within != null) {
+      return holdInBundle(ledger, position, around, around.within, rhythm);
+    }
     if (around != null && position.byTime && rhythm.measured()) {
       // It is a copy, a position between two others, or from another clock.
       position.seen = true;
@@ -457,6 +460,13 @@ final class Intake {
       ledger.heldIntervalMillis = run.intervalMillis();
     }
     return new Taken(true, run, first, above, timeMillis);
+  }
+
+  /// Holds a position in one of the [Bundles], whose gaps it may help to fill.
+  private Taken holdInBundle(Ledger ledger, Run position, Run bundle, Gap gap, Rhythm rhythm) {
+    bundle.within = gap.kind() == Gap.Kind.SMALL ? gap : gap.atLeast(Gap.Kind.FILLING);
+    ledger.held.extend(bundle, position, rhythm.intervalMillis(), world.spill);
+    return new Taken(true, bundle, false, gap, position.fromMillis);
   }
 
   /// Whether the front has gone through the times of a run since that came.

@@ -122,6 +122,22 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     return Math.min(Math.max(end, frontsTurn(front, link)), start + LONGEST_WAIT_MILLIS);
   }
 
+  /// When the wait for what is missing inside the run ends, if it is one of the [Bundles].
+  long deadlineWithin() {
+    Run next = line.getFirst();
+    Gap gap = next.within;
+    if (gap == null || line.stream().anyMatch(run -> run.floor >= next.lastSeq)) {
+      return Limits.LONG_AGO;
+    }
+    long start = start(gap);
+    return gap.kind() == Gap.Kind.FILLING
+            || (gap.kind() == Gap.Kind.SILENT && Habits.expectsBacklog(device))
+        ? Math.min(
+            Math.max(start, ledger.filledAt) + device.operator().outageWaitMillis,
+            start + LONGEST_WAIT_MILLIS)
+        : start + SMALL_GAP_WAIT_MILLIS;
+  }
+
   /// Positions that take another clock, and are not live, may be a backlog. The front's next
   /// position would show that, so they wait until it is overdue.
   private long frontsTurn(Run front, Link link) {

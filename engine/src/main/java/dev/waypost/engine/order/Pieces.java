@@ -47,6 +47,7 @@ final class Pieces {
     position.lookedUp = run.lookedUp;
     position.floor = run.floor;
     position.gap = run.gap;
+    position.within = run.within;
     position.keep(fix.copy(), spill);
     return position;
   }

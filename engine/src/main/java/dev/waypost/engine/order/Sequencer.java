@@ -488,6 +488,7 @@ public final class Sequencer {
     ledger.waitEnd = deadline;
     ledger.deadline = Math.min(deadline, ledger.letGoAt);
     countWaiting(device, ledger, waits);
+    Bundles.tie(world, device, ledger, now);
     if (ledger.interrupted != null) {
       world.meter.putOff(device);
     }
@@ -536,7 +537,7 @@ public final class Sequencer {
     ledger.awaitedSeq = next.firstSeq;
     if (last == null) {
       ledger.awaited = Awaited.EARLIER_POSITIONS;
-      return patience.firstDeadline();
+      return Math.max(patience.firstDeadline(), patience.deadlineWithin());
     }
     Link link = costs.rhythm().link(last, next);
     if (!patience.isProven(last, link, now == END_OF_TIME)) {
@@ -552,7 +553,9 @@ public final class Sequencer {
                 || (next.gap.kind() == Gap.Kind.FILLING && !patience.isLoss(last, link))
             ? Awaited.OUTAGE
             : Awaited.SMALL_GAP;
-    return Math.max(patience.deadline(last, link), inquiries.deadline(device, ledger, next, costs));
+    return Math.max(
+        Math.max(patience.deadline(last, link), patience.deadlineWithin()),
+        inquiries.deadline(device, ledger, next, costs));
   }
 
   private void release(Device device, Ledger ledger, List<Run> line, boolean sound) {

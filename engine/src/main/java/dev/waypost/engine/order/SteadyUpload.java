@@ -107,7 +107,10 @@ final class SteadyUpload {
 
   /// The run that ends with the last row, if that has done to the wait all that the next would.
   private @Nullable Run find(Device device, Ledger own, int sign) {
-    if (!device.has(Device.GAPS) || device.ledger() != own || !own.held.areFew()) {
+    if (!device.has(Device.GAPS)
+        || device.ledger() != own
+        || !own.held.areFew()
+        || Bundles.areHeld(own)) {
 
       return null;
     }

@@ -222,7 +222,11 @@ final class Upload {
     Run front = ledger.judged.getLast();
     Run before = front;
     for (Run run : line) {
-      if (run.byTime || !run.isTimed() || run.firstSeq <= before.lastSeq || run.floor != ABSENT) {
+      if (run.byTime
+          || !run.isTimed()
+          || run.within != null
+          || run.firstSeq <= before.lastSeq
+          || run.floor != ABSENT) {
         return false;
       }
       before = run;

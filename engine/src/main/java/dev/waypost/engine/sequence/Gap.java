@@ -2,6 +2,7 @@ package dev.waypost.engine.sequence;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /// The wait for what is missing before a held [Run]. What is left of a gap that is partly filled
 /// keeps its wait, so the last few positions of an outage get an outage's, unless they are lost.
@@ -36,6 +37,16 @@ public record Gap(Kind kind, long openedAt, boolean behindBacklog, int sides, lo
     return kind.compareTo(least) >= 0
         ? this
         : new Gap(least, openedAt, behindBacklog, sides, narrowedAt);
+  }
+
+  /// One that is awaited for as long as either of two.
+  public static @Nullable Gap longerOf(@Nullable Gap one, @Nullable Gap other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
+    }
+    long openedAt = Math.max(one.openedAt, other.openedAt);
+    return new Gap(one.kind, openedAt, one.behindBacklog || other.behindBacklog)
+        .atLeast(other.kind);
   }
 
   public Gap reopenedAt(long clock) {

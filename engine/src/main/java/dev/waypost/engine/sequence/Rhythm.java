@@ -237,7 +237,8 @@ public record Rhythm(
   /// Whether a counted run lies in another with time for the numbers on either side, even at twice
   /// the usual rate. Numbers that are skipped take no time.
   public boolean fits(Run outer, Run run) {
-    boolean uneven = outer.rows != null && (stride == 0 || lacksNumbers(outer));
+    boolean uneven =
+        outer.rows != null && (stride == 0 || outer.within != null || lacksNumbers(outer));
     if (uneven || run.byTime || outer.byTime || !run.isTimed() || !outer.isTimed()) {
       return outer.spans(run);
     }

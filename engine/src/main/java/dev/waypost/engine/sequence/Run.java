@@ -27,6 +27,10 @@ public final class Run {
   /// For a place that is not known.
   public static final long NOWHERE = Halves.pair(Integer.MIN_VALUE, -1);
 
+  // Flags as they are saved. Rules before version 7 set only the first.
+  private static final int HAS_ROWS = 1;
+  private static final int HAS_GAPS = 2;
+
   /// The sender's, or [dev.waypost.model.Position#ABSENT], which matches any.
   public long epoch = ABSENT;
 
@@ -93,6 +97,9 @@ public final class Run {
 
   /// The wait for whatever is missing before it, while it is held.
   public Gap gap = Gap.UNOPENED;
+
+  /// The wait for whatever is missing inside it, if it is held and was made of several.
+  public @Nullable Gap within;
 
   /// The highest `floor` that it has brought.
   public long floor = ABSENT;
@@ -342,6 +349,7 @@ public final class Run {
     timeless = !isTimed() && (timeless || other.timeless);
     loose |= other.loose;
     hiddenGapAt = rows == null ? Limits.LONG_AGO : Math.max(hiddenGapAt, other.hiddenGapAt);
+    within = rows == null ? null : Gap.longerOf(within, other.within);
     seen &= other.seen;
     reported &= other.reported;
     lookedUp = Math.max(lookedUp, other.lookedUp);
@@ -438,7 +446,13 @@ public final class Run {
     if (mayHideGap()) {
       out.bytes.signed(arrivedAt - hiddenGapAt);
     }
-    out.optional(rows, held -> held.writeTo(out));
+    out.bytes.u8((rows == null ? 0 : HAS_ROWS) | (within == null ? 0 : HAS_GAPS));
+    if (rows != null) {
+      rows.writeTo(out);
+    }
+    if (within != null) {
+      within.writeTo(out.bytes);
+    }
   }
 
   public static Run readFrom(StateReader in) {
@@ -476,7 +490,9 @@ public final class Run {
     run.firstDatedMillis = run.datedMillis - bytes.signed();
     run.gap = Gap.readFrom(bytes);
     run.hiddenGapAt = (flags & 64) == 0 ? Limits.LONG_AGO : run.arrivedAt - bytes.signed();
-    run.rows = in.optional(() -> Backlog.readFrom(in));
+    int parts = bytes.u8();
+    run.rows = (parts & HAS_ROWS) == 0 ? null : Backlog.readFrom(in);
+    run.within = (parts & HAS_GAPS) == 0 ? null : Gap.readFrom(bytes);
     return run;
   }
 }
