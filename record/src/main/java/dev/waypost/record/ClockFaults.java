@@ -5,7 +5,6 @@ import static dev.waypost.model.Position.ABSENT;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +75,7 @@ final class ClockFaults {
   static List<Fault> in(List<SavedRow> sorted, Predicate<SavedRow> isInside) {
     var faults = new ClockFaults(sorted, isInside);
     faults.followCounts();
-    int[] came = faults.inOrderOfArrival();
+    int[] came = SavedRow.orderOfArrival(faults.rows);
     faults.followArrivals(came);
     faults.followPace(came);
     faults.findRepeated(faults::isStuck, Limits.RESET_POSITIONS);
@@ -245,12 +244,6 @@ final class ClockFaults {
         found(end, start);
       }
     }
-  }
-
-  private int[] inOrderOfArrival() {
-    int[] came = IntStream.range(0, rows.size()).toArray();
-    IntArrays.stableSort(came, (a, b) -> rows.get(a).number() - rows.get(b).number());
-    return came;
   }
 
   /// Looks for a clock that keeps pace with ours, goes back, and keeps pace again. That needs

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static dev.waypost.model.Position.ABSENT;
 
+import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.shape.Ground;
@@ -10,7 +11,10 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.Rules;
 import dev.waypost.store.Selection;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /// A row of the archive, and when it came.
 ///
@@ -63,6 +67,13 @@ record SavedRow(
 
   static long arrivalOf(PositionCursor row) {
     return row.loggedAtMillis() != ABSENT ? row.loggedAtMillis() : row.receivedAtMillis();
+  }
+
+  /// The indexes of some rows, in the order in which those came.
+  static int[] orderOfArrival(List<SavedRow> rows) {
+    int[] came = IntStream.range(0, rows.size()).toArray();
+    IntArrays.stableSort(came, (a, b) -> rows.get(a).number() - rows.get(b).number());
+    return came;
   }
 
   /// The same row, in another place of the track.
@@ -132,6 +143,10 @@ record SavedRow(
     return keepsPaceWith(last)
         && takenMillis > 0
         && 2 * (arrivalMillis - last.arrivalMillis) > takenMillis;
+  }
+
+  boolean cameWith(SavedRow other) {
+    return Math.abs(arrivalMillis - other.arrivalMillis) < Rhythm.BURST_MILLIS;
   }
 
   /// A receiver with no fix may give any time.

@@ -31,11 +31,7 @@ final class SoundStretches {
     List<SavedRow> imported = ImportedRows.beside(live, sorted(window.positions(true)));
     List<Fault> faults = new ArrayList<>(ClockFaults.in(imported, window::holds));
     if (live.stream().anyMatch(SavedRow::isTimed)) {
-      faults.addAll(ClockFaults.in(live, window::holds));
-      new ArrivalClock(SecondClock.leftOut(window.positions(false)))
-          .faults().stream()
-              .filter(fault -> window.period().overlaps(fault.fromMillis(), fault.toMillis()))
-              .forEach(faults::add);
+      faults.addAll(faultsIn(window, live));
     }
     live.removeIf(row -> !window.holds(row));
     if (doubt != null) {
@@ -43,6 +39,18 @@ final class SoundStretches {
     }
     faults.sort(Comparator.comparingLong(Fault::fromMillis));
     return cut(joined(archive, window, live, imported), faults);
+  }
+
+  /// Those that the arrivals of live positions suggest, and that [Contradictions] bear out.
+  private static List<Fault> faultsIn(Window window, List<SavedRow> live) {
+    List<Fault> faults = new ArrayList<>(ClockFaults.in(live, window::holds));
+    new ArrivalClock(SecondClock.leftOut(window.positions(false)))
+        .faults().stream()
+            .filter(fault -> window.period().overlaps(fault.fromMillis(), fault.toMillis()))
+            .forEach(faults::add);
+    return faults.isEmpty()
+        ? faults
+        : faults.stream().filter(new Contradictions(live)::bearOut).toList();
   }
 
   /// All in the order of their times, sound or not.

@@ -1,40 +1,60 @@
 package dev.waypost.record;
 
 import dev.waypost.engine.Rerun;
+import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.LateStretch;
 import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/// Gives the late positions of a device with no clock their places in its track, by their counter.
-/// They count as taken at even steps between the two that their gap lay between. Any other position
-/// keeps the time of its arrival, as it had live.
+/// Gives the positions of a device with no clock their places in its track, by their counter. Those
+/// that came in time keep the times that they had live, and the late ones get theirs from an
+/// [UntimedCount].
 final class UntimedRows {
-  /// Those of the present count that came in time, by their counter.
-  private final NavigableMap<Long, SavedRow> timely = new TreeMap<>();
+  private final List<UntimedCount> counts = new ArrayList<>();
+
+  /// The count of each position that is no repeat, by its number.
+  private final Map<Integer, UntimedCount> countOf = new HashMap<>();
+
+  /// The numbers of the rows by which the engine had taken the counter to have begun anew.
+  private final NavigableSet<Integer> restarts = new TreeSet<>();
 
   /// The moments at which late ones came: by the first of each run, its last.
   private final NavigableMap<Long, Long> late = new TreeMap<>();
 
   /// A wait depends on the operator's settings and the device's habits. So an engine is given the
-  /// positions as they came, and says which were late.
+  /// positions as they came, and says which were late and where the counter has restarted.
   private UntimedRows(Archive archive, List<SavedRow> came) {
     Position first = came.getFirst().position();
     var run = new Rerun(archive.edits(), first.operator(), first.device(), archive.hasTrueClock());
     for (SavedRow row : came) {
+      long before = run.engine().count(Counter.RESTARTS);
       run.add(row.position(), row.arrivalMillis(), row.version());
+      if (row.number() == came.getLast().number()) {
+        run.engine().finish(run.alerts());
+      }
       noteLate(run);
+      if (run.engine().count(Counter.RESTARTS) > before) {
+        restarts.add(row.number());
+      }
     }
-    run.engine().finish(run.alerts());
-    noteLate(run);
+    List<SavedRow> untimed = came.stream().filter(row -> !row.isTimed()).toList();
+    for (int i = 0; i < untimed.size(); i++) {
+      take(untimed, i);
+    }
+    counts.forEach(UntimedCount::settle);
   }
 
   private void noteLate(Rerun run) {
@@ -73,7 +93,7 @@ final class UntimedRows {
   }
 
   private static boolean keepsItsTime(SavedRow row) {
-    return row.isTimed() || !row.isPosition();
+    return row.isTimed() || !row.isPosition() || row.isImported();
   }
 
   /// A dossier knows only when its late positions came. Returns the earliest time that they get.
@@ -92,27 +112,49 @@ final class UntimedRows {
         .reduce(dossier.fromMillis(), Math::min);
   }
 
+  private void take(List<SavedRow> came, int at) {
+    SavedRow row = came.get(at);
+    UntimedCount count = counts.isEmpty() ? null : counts.getLast();
+    boolean isLate = cameLate(row.arrivalMillis());
+    if (count == null
+        || count.last().position().epoch() != row.position().epoch()
+        || (!isLate && beginsAnew(count, came, at))) {
+      counts.add(new UntimedCount(row));
+      countOf.put(row.number(), counts.getLast());
+      return;
+    }
+    if (isLate) {
+      count =
+          counts.reversed().stream()
+              .filter(each -> each.spans(row.seq()))
+              .findFirst()
+              .orElse(count);
+    }
+    SavedRow same = count.get(row.seq());
+    if (same == null || !same.hasPlaceOf(row)) {
+      countOf.put(row.number(), count);
+    }
+    count.add(row, isLate);
+  }
+
+  /// Whether a position is the first of those below the count's last that led to a restart.
+  private boolean beginsAnew(UntimedCount count, List<SavedRow> came, int at) {
+    SavedRow row = came.get(at);
+    SavedRow same = count.get(row.seq());
+    Integer restart = restarts.ceiling(row.number());
+    if (restart == null
+        || row.seq() > count.last().seq()
+        || (same != null && same.hasPlaceOf(row))) {
+      return false;
+    }
+    return same != null
+        || came.subList(at, came.size()).stream()
+            .takeWhile(each -> each.number() < restart)
+            .allMatch(each -> each.seq() <= count.last().seq());
+  }
+
   private @Nullable SavedRow place(SavedRow row) {
-    SavedRow same = timely.get(row.seq());
-    boolean isSameEpoch =
-        timely.isEmpty()
-            || timely.lastEntry().getValue().position().epoch() == row.position().epoch();
-    if (same != null && isSameEpoch && same.hasPlaceOf(row)) {
-      return null;
-    }
-    if (same != null || !isSameEpoch) {
-      timely.clear(); // The counter has restarted.
-    }
-    Map.Entry<Long, SavedRow> before = timely.lowerEntry(row.seq());
-    Map.Entry<Long, SavedRow> after = timely.higherEntry(row.seq());
-    if (before != null && after != null && cameLate(row.arrivalMillis())) {
-      long fromMillis = before.getValue().timeMillis();
-      double stepMillis =
-          (double) Math.max(0, after.getValue().timeMillis() - fromMillis)
-              / (after.getKey() - before.getKey());
-      return row.takenAt(fromMillis + Math.round(stepMillis * (row.seq() - before.getKey())));
-    }
-    timely.put(row.seq(), row);
-    return row;
+    UntimedCount count = countOf.get(row.number());
+    return count == null ? null : row.takenAt(count.millisOf(row.seq()));
   }
 }

@@ -1,0 +1,115 @@
+package dev.waypost.record;
+
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.record.SavedRow.JITTER_MILLIS;
+
+import dev.waypost.engine.sequence.Times;
+import dev.waypost.record.ClockFaults.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// Where a track's times are contradicted: by its counter, by its places, or by our own clock while
+/// the device was live. A poor link can bring positions in any order and at any pace, so a way of
+/// arriving that looks like a fault is one only where it meets a contradiction.
+final class Contradictions {
+  /// A clock gains or loses far less than one part in so many, and a slow upload far more.
+  private static final int DRIFT_PARTS = 100;
+
+  /// In order of time, each once.
+  private final List<SavedRow> rows = new ArrayList<>();
+
+  private final List<Fault> found = new ArrayList<>();
+
+  /// @param sorted by time
+  Contradictions(List<SavedRow> sorted) {
+    for (SavedRow row : sorted) {
+      SavedRow last = rows.isEmpty() ? null : rows.getLast();
+      if (row.hasFix() && (last == null || !row.isCopyOf(last) || !row.hasPlaceOf(last))) {
+        if (last != null && !leadsUpTo(last, row)) {
+          add(last, row);
+        }
+        rows.add(row);
+      }
+    }
+    int[] came = SavedRow.orderOfArrival(rows);
+    findSteps(came);
+    if (came.length > 0 && !isLedUpTo(came[0])) {
+      add(rows.getFirst(), rows.get(came[0]));
+    }
+  }
+
+  boolean bearOut(Fault suspected) {
+    return found.stream()
+        .anyMatch(
+            each ->
+                each.fromMillis() <= suspected.toMillis()
+                    && suspected.fromMillis() <= each.toMillis());
+  }
+
+  private static boolean leadsUpTo(SavedRow last, SavedRow row) {
+    return last.timeMillis() < row.timeMillis()
+        && !Times.isWild(last.timeMillis(), row.timeMillis())
+        && last.position().epoch() == row.position().epoch()
+        && (row.seq() == ABSENT ? row.isWithinReachOf(last) : last.seq() < row.seq());
+  }
+
+  /// No gap vouches for positions that are timed before the first to come. A counter does, and with
+  /// none their coming together.
+  private boolean isLedUpTo(int first) {
+    return first == 0
+        || (rows.get(first).seq() != ABSENT
+            ? rows.get(first).countsOnFrom(rows.get(first - 1))
+            : IntStream.range(1, first).anyMatch(at -> rows.get(at).cameWith(rows.get(at - 1))));
+  }
+
+  /// Looks for live positions whose clock is at another distance from ours than the last ones'.
+  private void findSteps(int[] came) {
+    SavedRow lastLive = null;
+    int newest = -1;
+    for (int first = 0, end = 1; end <= came.length; end++) {
+      if (end == came.length || !rows.get(came[end]).cameAtPaceAfter(rows.get(came[end - 1]))) {
+        if (areLive(came[first], came[end - 1], end - first)
+            && !areMerelyLate(came[first], came[end - 1], end - first, newest)) {
+          SavedRow start = rows.get(came[first]);
+          if (lastLive != null
+              && Math.abs(start.leadMillis() - lastLive.leadMillis()) > 2 * JITTER_MILLIS) {
+            add(lastLive, start);
+          }
+          lastLive = rows.get(came[end - 1]);
+        }
+        newest = Math.max(newest, came[end - 1]);
+        first = end;
+      }
+    }
+  }
+
+  /// For the ends of so many positions that each came at about its pace after the one before. Two
+  /// do that by chance, unless they follow each other and keep it closely.
+  private boolean areLive(int first, int last, int count) {
+    long spanMillis = rows.get(last).arrivalMillis() - rows.get(first).arrivalMillis();
+    long driftMillis = Math.abs(rows.get(last).leadMillis() - rows.get(first).leadMillis());
+    return spanMillis > 2 * JITTER_MILLIS
+        && (count == 2
+            ? last - first <= 2 && driftMillis <= JITTER_MILLIS / 2
+            : driftMillis <= JITTER_MILLIS + spanMillis / DRIFT_PARTS);
+  }
+
+  /// Whether such positions lie behind the `newest` that had come, in the gaps of a counter. With
+  /// none they must lie in one gap, and the track must then go on from the newest, since a clock
+  /// that is set back into a sleep gives the same until then.
+  private boolean areMerelyLate(int first, int last, int count, int newest) {
+    return last < newest
+        && (rows.get(last).seq() != ABSENT
+            || (last - first + 1 == count
+                && newest + 1 < rows.size()
+                && rows.get(newest + 1).number() > rows.get(last).number()));
+  }
+
+  private void add(SavedRow one, SavedRow other) {
+    found.add(
+        new Fault(
+            Math.min(one.timeMillis(), other.timeMillis()),
+            Math.max(one.timeMillis(), other.timeMillis())));
+  }
+}
