@@ -14,7 +14,7 @@ public final class Level {
   private static final String KEY = "cluster";
 
   /// That of the oldest release that can run beside this one.
-  private static final int OLDEST_PEER = Rules.V5.number();
+  private static final int OLDEST_PEER = Rules.V6.number();
 
   /// This release's own.
   public static final int KNOWN = Rules.CURRENT.number();

@@ -13,16 +13,16 @@ class LevelTest {
 
   @Test
   void oneMemberThatIsOldOrSilentHoldsItBack() {
-    assertThat(Level.rules(after(ControlView.EMPTY, 6, 0, 6))).isEqualTo(Rules.V5);
+    assertThat(Level.rules(after(ControlView.EMPTY, 7, 0, 7))).isEqualTo(Rules.V6);
   }
 
   @Test
   void itRisesToWhatAllKnowAndNeverFalls() {
-    ControlView raised = after(ControlView.EMPTY, 6, 7, 6);
+    ControlView raised = after(ControlView.EMPTY, 7, 8, 7);
 
-    assertThat(Level.rules(raised)).isEqualTo(Rules.V6);
-    assertThat(Level.of(raised)).isEqualTo(6);
-    assertThat(Level.rules(after(raised, 6, 0, 6))).isEqualTo(Rules.V6);
+    assertThat(Level.rules(raised)).isEqualTo(Rules.V7);
+    assertThat(Level.of(raised)).isEqualTo(7);
+    assertThat(Level.rules(after(raised, 7, 0, 7))).isEqualTo(Rules.V7);
   }
 
   @Test

@@ -154,8 +154,8 @@ public final class Discovery {
             .findFirst();
     if (old.isPresent()) {
       throw new IOException(
-          ("the node at %s runs a release before 0.5.0, which cannot run beside this one. Stop"
-                  + " every node and start them all with this release, or upgrade them to 0.5.0 first")
+          ("the node at %s runs a release before 0.6.0, which cannot run beside this one. Stop"
+                  + " every node and start them all with this release, or upgrade them to 0.6.0 first")
               .formatted(old.get()));
     }
   }

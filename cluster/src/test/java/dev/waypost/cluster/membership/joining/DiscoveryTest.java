@@ -89,15 +89,15 @@ class DiscoveryTest {
     Member old = new Member(b.self().id(), b.self().address(), "", Member.State.ACTIVE);
     mirror.adopt(ControlView.EMPTY.with(new Change().put(Member.TABLE, "b", old)).orElseThrow());
     greeting.put("in_cluster", true);
-    greeting.put("level", 5);
+    greeting.put("level", 6);
     discovery.refuseOldMembers();
 
-    greeting.put("level", 4);
+    greeting.put("level", 5);
     assertThatThrownBy(discovery::refuseOldMembers)
-        .hasMessageContaining("runs a release before 0.5.0");
+        .hasMessageContaining("runs a release before 0.6.0");
     greeting.remove("level");
     assertThatThrownBy(discovery::refuseOldMembers)
-        .hasMessageContaining("runs a release before 0.5.0");
+        .hasMessageContaining("runs a release before 0.6.0");
   }
 
   private Object greet() {
