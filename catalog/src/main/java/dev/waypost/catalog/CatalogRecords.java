@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// ```
 /// stage      1  zones
-/// commit    16  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
+/// commit    17  time:8  expected revision:4  staged count:4  staged versions:8 each  zones
 /// settings   3  time:8  strict:1  name
 /// clock      7  time:8
 /// signed     8  length:4  key id  label  a whole commit; the length is that of the id and label
@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 /// zone       as [dev.waypost.geo.zone.ZoneCodec] has it, or the complement of a revision's handle:4
 /// ```
 ///
-/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4, 5, 6
-/// and 15 are commits too, with other [EditRules]. Kinds 11 to 14 are those of a [CatalogSnapshot],
-/// and are never logged.
+/// The first byte gives both kind and format: a changed layout gets a new number. Kinds 2, 4, 5, 6,
+/// 15 and 16 are commits too, with other [EditRules]. Kinds 11 to 14 are those of a
+/// [CatalogSnapshot], and are never logged.
 public final class CatalogRecords {
   static final byte STAGE = 1;
   static final byte OVERRIDING_COMMIT = 2;
@@ -53,7 +53,8 @@ public final class CatalogRecords {
   static final byte CARRIED = 13;
   static final byte SEAL = 14;
   static final byte UNMENDED_COMMIT = 15;
-  static final byte COMMIT = 16;
+  static final byte UNGUARDED_COMMIT = 16;
+  static final byte COMMIT = 17;
 
   /// Takes the place of a zone's length.
   static final int GENERATION_MARK = 0;
@@ -76,6 +77,7 @@ public final class CatalogRecords {
     byte kind =
         switch (rules) {
           case SCHEDULE -> COMMIT;
+          case UNGUARDED_SCHEDULE -> UNGUARDED_COMMIT;
           case UNMENDED_SCHEDULE -> UNMENDED_COMMIT;
           case LOOSE_SCHEDULE -> LOOSE_COMMIT;
           case KEEP_PENDING -> KEEPING_COMMIT;
@@ -130,6 +132,7 @@ public final class CatalogRecords {
     switch (bytes[(int) at++]) {
       case STAGE -> {}
       case COMMIT,
+          UNGUARDED_COMMIT,
           UNMENDED_COMMIT,
           LOOSE_COMMIT,
           KEEPING_COMMIT,

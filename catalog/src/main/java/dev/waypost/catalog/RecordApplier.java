@@ -108,6 +108,7 @@ final class RecordApplier {
   private EditOutcome edit(byte kind, long address, MemorySegment record) {
     return switch (kind) {
       case CatalogRecords.COMMIT -> commit(address, record, EditRules.SCHEDULE);
+      case CatalogRecords.UNGUARDED_COMMIT -> commit(address, record, EditRules.UNGUARDED_SCHEDULE);
       case CatalogRecords.UNMENDED_COMMIT -> commit(address, record, EditRules.UNMENDED_SCHEDULE);
       case CatalogRecords.LOOSE_COMMIT -> commit(address, record, EditRules.LOOSE_SCHEDULE);
       case CatalogRecords.KEEPING_COMMIT -> commit(address, record, EditRules.KEEP_PENDING);
@@ -170,8 +171,10 @@ final class RecordApplier {
         CatalogRecords.editor(journal.record(address))
             .filter(editor -> !editor.isAdmin())
             .isPresent();
-    if (isOperators && Locks.areAmong(zones, revisions, timeMillis)) {
-      return pass(Status.LOCKED, 0);
+    OptionalInt refused =
+        new Locks(writer, timeMillis, this::isAdmins).firstRefused(zones, isOperators, rules);
+    if (refused.isPresent()) {
+      return pass(Status.LOCKED, rules == EditRules.SCHEDULE ? refused.getAsInt() : 0);
     }
     if (expected != CatalogRecords.UNCONDITIONAL && !zones.isEmpty()) {
       Zone zone = ZoneCodec.decode(journal.region().memory(), zones.getLong(0));
@@ -186,6 +189,14 @@ final class RecordApplier {
     long version = writer.edit(timeMillis, zones, rules);
     int changed = zones.size() - writer.implied() - writer.unchanged();
     return new EditOutcome(version, Status.APPLIED, changed, writer.unchanged(), 0);
+  }
+
+  /// A compaction may have dropped the revision by which a state first came, and so its editor.
+  private boolean isAdmins(long version) {
+    return version > horizon.version()
+        && CatalogRecords.editor(journal.record(table.address(outcomes.place(version))))
+            .filter(Editor::isAdmin)
+            .isPresent();
   }
 
   /// False if the record has a handle of another generation, which here is some other revision's.

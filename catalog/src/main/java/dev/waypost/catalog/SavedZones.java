@@ -87,11 +87,6 @@ public final class SavedZones {
     return find(operator, id) != NONE;
   }
 
-  /// Whether only the admin key may edit a zone, by all that this node has.
-  public boolean isLocked(String operator, String id) {
-    return Locks.isLocked(revisions, revisions.find(operator, id), timeMillis);
-  }
-
   /// Empty for a deleted zone too.
   public Optional<SavedZone> get(String operator, String id) {
     return live(IntStream.of(find(operator, id))).findFirst();

@@ -319,9 +319,18 @@ public final class StagedZones {
   /// The same zones for a later generation of the catalog, in which these handles mean nothing.
   public StagedZones stagedAgain(ZoneCatalog later) {
     var again = new StagedZones(later, timeMillis);
-    Stream.concat(full.stream(), Stream.of(lastStage()))
-        .forEach(stage -> again.addAll(CatalogRecords.zones(stage, catalog)));
+    byStage().forEach(again::addAll);
     return again;
+  }
+
+  /// One of the states that were added, counted from 0. It decodes those before it.
+  public Zone state(int place) {
+    return byStage().flatMap(List::stream).skip(place).findFirst().orElseThrow();
+  }
+
+  private Stream<List<Zone>> byStage() {
+    return Stream.concat(full.stream(), Stream.of(lastStage()))
+        .map(stage -> CatalogRecords.zones(stage, catalog));
   }
 
   /// The stages that must be logged before the commit.

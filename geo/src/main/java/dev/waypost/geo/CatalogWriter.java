@@ -153,6 +153,16 @@ public final class CatalogWriter {
     return catalog.versions().publish(timeMillis, revisions.count());
   }
 
+  /// The records that an edit under [EditRules#SCHEDULE] would make revisions of, if it gave these
+  /// states for a zone that exists. Nothing is changed.
+  public LongList preview(long timeMillis, int zone, LongList states) {
+    var edit = new ScheduleEdit(revisions, zone, EditRules.SCHEDULE, timeMillis);
+    states.forEach(edit::give);
+    LongList made = new LongArrayList();
+    var _ = edit.apply(made::add);
+    return made;
+  }
+
   /// Makes a version again as an earlier generation had it, with those of its revisions that are
   /// kept. No rules apply: each address is a revision.
   ///
@@ -221,6 +231,7 @@ public final class CatalogWriter {
   private void reviseOld(IntArrayList zones, LongList states, EditRules rules, long timeMillis) {
     var old = new OldZones(zones, states);
     if (rules == EditRules.SCHEDULE
+        || rules == EditRules.UNGUARDED_SCHEDULE
         || rules == EditRules.UNMENDED_SCHEDULE
         || rules == EditRules.LOOSE_SCHEDULE
         || (rules == EditRules.KEEP_PENDING && multiplies(old, timeMillis))) {

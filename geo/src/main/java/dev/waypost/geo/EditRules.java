@@ -5,8 +5,10 @@ public enum EditRules {
   /// The zone gets the schedule that the states give, and keeps its other pending revisions. What
   /// it has already is passed over.
   SCHEDULE,
-  /// As release 0.5.0 logs its edits: the same, but it takes for old history a later date of a
-  /// shape that [#LOOSE_SCHEDULE] has passed over.
+  /// As release 0.6.0 logs its edits: the same, but a lock guards only the present.
+  UNGUARDED_SCHEDULE,
+  /// As release 0.5.0 logs its edits: also, it takes for old history a later date of a shape that
+  /// [#LOOSE_SCHEDULE] has passed over.
   UNMENDED_SCHEDULE,
   /// As release 0.4.0 logs its edits: also, a state is passed over even if the zone's next one cuts
   /// it short, and history that a compaction has dropped is taken for news.

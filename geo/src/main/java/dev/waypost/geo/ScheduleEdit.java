@@ -56,7 +56,7 @@ final class ScheduleEdit {
     this.records = revisions.records();
     this.zone = zone;
     this.timeMillis = timeMillis;
-    mendsShapes = rules == EditRules.SCHEDULE;
+    mendsShapes = rules == EditRules.SCHEDULE || rules == EditRules.UNGUARDED_SCHEDULE;
     isLoose = !mendsShapes && rules != EditRules.UNMENDED_SCHEDULE;
     traces = isLoose ? Traces.none(revisions) : Traces.of(revisions, zone);
     Timetable timetable = Timetable.of(revisions, zone, Long.MAX_VALUE, timeMillis);

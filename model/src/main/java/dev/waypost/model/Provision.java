@@ -8,9 +8,6 @@ public enum Provision {
 
   // The zone catalog, its compaction, and repairs.
 
-  /// Saving a schedule again mends a later date of a shape that release 0.4.0 passed over.
-  POSTPONED_SHAPES_ARE_MENDED(Rules.V6),
-
   /// A Kafka sink may name its compression, which earlier releases would drop from its row.
   SINKS_CHOOSE_COMPRESSION(Rules.V6),
 

@@ -463,8 +463,8 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
 
   private EditRules knownToAll(EditRules rules) {
     return rules == EditRules.SCHEDULE
-            && !Level.rules(control.view()).has(Provision.POSTPONED_SHAPES_ARE_MENDED)
-        ? EditRules.UNMENDED_SCHEDULE
+            && !Level.rules(control.view()).has(Provision.LOCKS_KEEP_THEIR_TIME)
+        ? EditRules.UNGUARDED_SCHEDULE
         : rules;
   }
 

@@ -104,9 +104,11 @@ public record ZoneEditsApi(
 
   private void saveMany(Call call, boolean counted) {
     try (ZoneUploads.Upload upload = uploads.read(call, options(call), counted)) {
-      requireKnownToAll(upload);
+      boolean isNamed = Level.rules(control.view()).has(Provision.LOCKS_KEEP_THEIR_TIME);
       EditOutcome outcome = save(call, upload.zones, null, counted);
-      requireUnlocked(outcome, upload.locked);
+      if (outcome.status() == EditOutcome.Status.LOCKED) {
+        throw lockRefusal(call, isNamed ? upload.zones.state(outcome.currentRevision()) : null);
+      }
       answer(call, outcome, null, upload.warnings);
     }
   }
@@ -118,26 +120,22 @@ public record ZoneEditsApi(
         throw Problem.badRequest(
             "PUT takes one zone, not %d; POST /v1/zones takes many".formatted(upload.features));
       }
-      requireKnownToAll(upload);
       editOne(call, upload.first, upload.zones, upload.warnings, counted);
     }
   }
 
-  private void requireKnownToAll(ZoneUploads.Upload upload) {
-    if (upload.hasTerms
-        && !Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
-      throw new Problem(
+  /// @param refused the zone for which the edit was refused, or null if its outcome does not say
+  private static Problem lockRefusal(Call call, @Nullable Zone refused) {
+    String zone = refused == null ? "one of these zones" : "zone '" + refused.id() + "'";
+    if (refused != null && call.caller().operator() == null) {
+      return new Problem(
           409,
-          "opening_hours and locked can be set once every node has been upgraded; if one is your own property, give --property opening_hours= or --property locked=");
+          "%s of operator '%s' has a pending revision or end that may be the operator's own, and would undo the lock; cancel it first with DELETE /v1/zones/{id}/pending"
+              .formatted(zone, refused.operator()));
     }
-  }
-
-  private static void requireUnlocked(EditOutcome outcome, @Nullable String zone) {
-    if (outcome.status() == EditOutcome.Status.LOCKED) {
-      throw Problem.forbidden(
-          "%s is locked, or would be, and only the admin key may lock a zone or edit one that is; if locked is your own property, give --property locked="
-              .formatted(zone == null ? "one of these zones" : "zone '" + zone + "'"));
-    }
+    return Problem.forbidden(
+        "%s is, was or would be locked, and only the admin key may lock a zone or change its locked time; if locked is your own property, give --property locked="
+            .formatted(zone));
   }
 
   private static ZoneOptions options(Call call) {
@@ -232,7 +230,9 @@ public record ZoneEditsApi(
   }
 
   private void finish(Call call, Zone zone, EditOutcome outcome, List<String> warnings) {
-    requireUnlocked(outcome, zone.id());
+    if (outcome.status() == EditOutcome.Status.LOCKED) {
+      throw lockRefusal(call, zone);
+    }
     if (outcome.status() == EditOutcome.Status.PRECONDITION_FAILED) {
       throw mismatch(call, outcome.currentRevision());
     }

@@ -15,7 +15,6 @@ import dev.waypost.formats.zone.ZoneOptions;
 import dev.waypost.formats.zone.ZoneReader;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
-import dev.waypost.geo.zone.ZoneTerms;
 import dev.waypost.model.Causes;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
@@ -90,12 +89,6 @@ public final class ZoneUploads implements AutoCloseable {
 
     @Nullable Zone first;
 
-    /// Whether any has opening hours or a lock.
-    boolean hasTerms;
-
-    /// The first that is locked or would be, by what this node knows.
-    @Nullable String locked;
-
     private final String payer;
     private final boolean counted;
     private final Map<String, Long> deviceNames = new HashMap<>();
@@ -162,16 +155,6 @@ public final class ZoneUploads implements AutoCloseable {
 
     private void stage(List<Zone> batch) {
       zones.addAll(batch);
-      SavedZones saved = catalog.store().saved();
-      for (Zone zone : batch) {
-        ZoneTerms terms = zone.rules().terms();
-        hasTerms |= !terms.equals(ZoneTerms.NONE);
-        if (locked == null
-            && !payer.equals(MemoryBudget.NO_OPERATOR)
-            && (terms.locked() || saved.isLocked(zone.operator(), zone.id()))) {
-          locked = zone.id();
-        }
-      }
       if (zones.bytes() > MAX_STAGED_BYTES) {
         throw new Problem(
             413,
