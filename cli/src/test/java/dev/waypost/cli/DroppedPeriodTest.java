@@ -63,6 +63,20 @@ class DroppedPeriodTest {
   }
 
   @Test
+  void soIsAJoinedStayThatMayHaveLostItsStart() throws IOException {
+    drop("alerts_s", "visits");
+    visit("van", "2025-11-10T08:10:00Z");
+
+    String later = "by=zone&exited_from=2025-11-10T08:05:00Z&join_gap_s=";
+    assertThat(nodes.get("visits/totals?" + later + 500).path("totals")).hasSize(1);
+    assertThat(refusal("visits/totals?" + later + 600)).contains("joined stay");
+    assertThat(refusal("visits/totals?" + later + "600&min_dwell_s=999")).contains("joined stay");
+    assertThat(refusal("visits?from=2025-11-10T08:05:00Z&join_gap_s=600")).contains("joined stay");
+    assertThat(nodes.get("visits/totals?" + later + "600&partial=true").has("complete_from"))
+        .isTrue();
+  }
+
+  @Test
   void soIsOneThatLostPositionsButAWildTimeMarksNothing() throws IOException {
     nodes.call(
         "POST", "positions", "{'device': 'wild', 'seq': 1, 'time': 4e9, 'lat': 1, 'lon': 1}");

@@ -140,6 +140,44 @@ class HoursAndTotalsTest {
     assertRefused(400, "join_gap_s", () -> nodes.get("visits?join_gap_s=-1"));
     assertRefused(400, "hours must be in or out", () -> nodes.get("alerts?hours=night"));
     assertRefused(404, "dokc", () -> nodes.get("visits/totals?by=zone&zone=dokc"));
+    assertRefused(
+        404, "some have 'customer'", () -> nodes.get("visits/totals?by=property.Customer"));
+    assertRefused(404, "dokc", () -> nodes.get("visits/totals?by=zone&tag=dokc"));
+    assertRefused(404, "vna", () -> nodes.get("visits/totals?by=zone&device=vna"));
+  }
+
+  @Test
+  void aRightNameWithNoVisitsIsNoMistake() throws IOException {
+    nodes.putZone("gate", "'tags': ['gates'], 'owner': 'Berg'");
+    for (String query : List.of("by=property.owner", "by=zone&tag=gates", "by=zone&device=van")) {
+      assertThat(nodes.get("visits/totals?exited_to=2020-01-01&" + query).path("totals")).isEmpty();
+    }
+  }
+
+  @Test
+  void anExitPassesBothWaysIfItsDeviceWasUnheardInTheOtherKindOfTime() throws IOException {
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    for (String stay : List.of("night 04:00 08:10", "dawn 07:56 11:00", "noon 11:00 14:00")) {
+      String[] words = stay.split(" ", -1);
+      rows.append("%s,1,2026-03-02T%s:00Z,52,21\n".formatted(words[0], words[1]));
+      rows.append("%s,2,2026-03-02T%s:00Z,52.2,21\n".formatted(words[0], words[2]));
+    }
+    nodes.call("POST", "positions", rows.toString());
+    await().until(() -> nodes.get("visits?exited_from=2026-01-01").path("visits").size() == 12);
+
+    assertThat(exitsFromTheDock("out")).containsExactlyInAnyOrder("night true", "noon false");
+    assertThat(exitsFromTheDock("in"))
+        .containsExactlyInAnyOrder("night true", "dawn true", "noon false");
+  }
+
+  private List<String> exitsFromTheDock(String hours) throws IOException {
+    return nodes
+        .get("alerts?types=exit&device=night&device=dawn&device=noon&hours=" + hours)
+        .path("alerts")
+        .valueStream()
+        .filter(alert -> alert.has("in_hours"))
+        .map(alert -> alert.path("device").asText() + " " + alert.path("in_hours"))
+        .toList();
   }
 
   private List<Integer> numbers(String path, String name) throws IOException {

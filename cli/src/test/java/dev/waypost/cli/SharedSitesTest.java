@@ -64,6 +64,28 @@ class SharedSitesTest {
   }
 
   @Test
+  void anOperatorImportsItsExportAgainAndIsToldWhichZoneItMayNotChange() throws IOException {
+    nodes.call("POST", "zones", HEADER + "quay,52,21,77,true\nown,52,21,9,");
+    String export = acme.get("/v1/zones");
+
+    acme.post("/v1/zones", export.replace("\"radius_m\":9", "\"radius_m\":8"));
+    assertThat(acme.get("/v1/zones/own")).contains("\"radius_m\":8");
+    assertRefused(403, "'quay'", () -> acme.post("/v1/zones", export.replace(":77", ":76")));
+  }
+
+  @Test
+  void aLockIsRefusedWhileAnOperatorsRevisionIsPending() throws IOException {
+    acme.post(
+        "/v1/zones", "id,lat,lon,radius_m,effective_until\nquay,52,21,9,2100-01-01T00:00:00Z");
+    String lock = HEADER + "quay,52,21,500,true";
+
+    assertRefused(409, "'quay' of operator 'acme'", () -> nodes.call("POST", "zones", lock));
+    nodes.client().http().delete("/v1/zones/quay/pending?operator=acme");
+    nodes.call("POST", "zones", lock);
+    assertRefused(403, "quay", () -> acme.delete("/v1/zones/quay"));
+  }
+
+  @Test
   void theQueueAndTheTotalsCoverEveryOperator() throws IOException {
     for (int i = 0; i < 12; i++) {
       nodes
@@ -93,6 +115,9 @@ class SharedSitesTest {
                     .getOfAll("visits/totals?by=zone&all_operators=true")
                     .findValuesAsText("visits"),
             List.of("4", "8")::equals);
+    assertThat(
+            nodes.getOfAll("visits?all_operators=true&device=van-1").findValuesAsText("operator"))
+        .containsExactly("rival");
   }
 
   @Test

@@ -51,6 +51,9 @@ public record Alert(
   /// The same, and it was closed.
   public static final int OUT_OF_HOURS = 2 * IN_HOURS;
 
+  /// Beside either: the device was unheard for long, and may have left in the other kind of time.
+  public static final int DOUBTFUL_HOURS = 2 * OUT_OF_HOURS;
+
   /// The order of one position's alerts. The exit from a zone that was passed over follows its
   /// enter.
   public static final Comparator<Alert> WITHIN_POSITION =

@@ -27,7 +27,7 @@ public enum HoursFilter {
   /// A zone with no hours passes both ways, and so does a doubtful time, so that no page is lost.
   public boolean passes(Alert alert) {
     return this == ANY
-        || alert.has(Alert.DOUBTFUL_TIME)
+        || alert.has(Alert.DOUBTFUL_TIME | Alert.DOUBTFUL_HOURS)
         || !alert.has(this == IN ? Alert.OUT_OF_HOURS : Alert.IN_HOURS);
   }
 }

@@ -32,7 +32,7 @@ public final class Completeness {
     String operator = selection.operator();
     var question = new Question(kind, operator.equals(Selection.ALL_OPERATORS) ? null : operator);
     List<Long> answers =
-        selection.device() == null
+        selection.device() == null || question.operator() == null
             ? scatter.all(METHOD, question)
             : List.of(
                 scatter.at(DeviceKey.slot(operator, selection.device()), METHOD, question).value());

@@ -1,14 +1,21 @@
 package dev.waypost.server.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.query.ClusterQueries;
+import dev.waypost.formats.text.FieldNames;
+import dev.waypost.formats.zone.KeptProperties;
 import dev.waypost.model.Ids;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.store.Selection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /// Refuses a name that has never been used with a 404, so that a misspelt one gets no empty answer.
 /// What this node knows is enough to accept a name. Only the whole cluster can deny one, so calls
@@ -69,6 +76,42 @@ public final class KnownNames {
         && edits.control().view().ofOperator(ErasureOrders.ALL, operator).stream()
             .noneMatch(order -> id.equals(order.device()))) {
       throw DevicesApi.unknown(operator, id);
+    }
+  }
+
+  void requireTag(List<String> operators, String tag) {
+    if (operators.stream()
+        .map(operator -> edits.tagged().of(operator, List.of(tag)))
+        .allMatch(zones -> zones != null && zones.hashes().length == 0)) {
+      throw Problem.notFound("no zone has the tag '%s'".formatted(tag));
+    }
+  }
+
+  /// Any revision that is kept counts. To deny a name it reads them all, so it gives way to others.
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is never preempted.
+  void requireProperty(List<String> operators, String name, BooleanSupplier isUnderWay) {
+    SavedZones saved = edits.saved();
+    String[] alike = {null};
+    boolean isKnown =
+        operators.stream()
+            .flatMap(operator -> edits.histories(operator, saved))
+            .takeWhile(_ -> isUnderWay.getAsBoolean())
+            .flatMap(List::stream)
+            .anyMatch(
+                revision -> {
+                  Thread.yield();
+                  JsonNode properties = KeptProperties.of(revision.zone());
+                  properties
+                      .propertyStream()
+                      .map(Map.Entry::getKey)
+                      .filter(own -> FieldNames.fold(own).equals(FieldNames.fold(name)))
+                      .forEach(own -> alike[0] = own);
+                  return properties.has(name);
+                });
+    if (!isKnown) {
+      throw Problem.notFound(
+          "no zone has the property '%s'%s"
+              .formatted(name, alike[0] == null ? "" : ", but some have '" + alike[0] + "'"));
     }
   }
 

@@ -45,7 +45,7 @@ public record PositionsApi(
         Listings.select(call, requireNonNullElse(operator, Selection.ALL_OPERATORS))
             .withEvents(history);
     int limit = Listings.limit(call, json ? Listings.JSON_PAGE : Listings.MAX_PAGE);
-    var period = new WholePeriod(call, queries.completeness(), Kind.POSITIONS, selection);
+    var period = new WholePeriod(call, queries.completeness(), Kind.POSITIONS, selection, false);
     try (var pager =
         new Pager<byte[]>(
             readers,

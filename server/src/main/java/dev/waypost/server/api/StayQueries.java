@@ -13,6 +13,9 @@ import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the parameters of a request for visits into a query, for one operator or for all.
@@ -65,25 +68,59 @@ public record StayQueries(ClusterQueries queries, CatalogAccess edits, KnownName
 
   WholePeriod periodOf(Call call, Asked asked) {
     return new WholePeriod(
-        call, queries.completeness(), Kind.ALERTS, asked.criteria.fromFirstExit(asked.selection));
+        call,
+        queries.completeness(),
+        Kind.ALERTS,
+        asked.criteria.fromFirstExit(asked.selection),
+        asked.isJoined());
   }
 
-  Pager.Query<List<Stay>> visits(Asked asked) {
-    return asked.isForAll()
-        ? new EveryOperator(asked.operators, operator -> visitsOf(operator, asked))
-        : visitsOf(asked.selection.operator(), asked);
+  /// Those that are asked for and `wanted`, held to the `period`.
+  Pager.Query<List<Stay>> visits(Asked asked, WholePeriod period, Predicate<Stay> wanted) {
+    Function<String, Pager.Query<List<Stay>>> ofOperator =
+        operator -> visitsOf(operator, asked, period, wanted);
+    return period.guarding(
+        asked.isForAll()
+            ? new EveryOperator(asked.operators, ofOperator)
+            : ofOperator.apply(asked.selection.operator()));
   }
 
-  private Pager.Query<List<Stay>> visitsOf(String operator, Asked asked) {
+  private Pager.Query<List<Stay>> visitsOf(
+      String operator, Asked asked, WholePeriod period, Predicate<Stay> wanted) {
     Selection selection = asked.criteria.amongTagged(asked.selection.withOperator(operator));
+    long gapMillis = 1000L * asked.gapSeconds;
     return (cursor, limit) -> {
       Page<List<Stay>> page =
           asked.isJoined()
-              ? queries.stays(selection, 1000L * asked.gapSeconds).page(cursor, limit)
+              ? queries.stays(selection, gapMillis).page(cursor, limit)
               : eachAlone(selection, queries.visits(selection, cursor, limit));
+      List<Stay> stays =
+          page.items().stream()
+              .flatMap(stay -> asked.criteria.partsOf(stay, selection))
+              .filter(wanted)
+              .toList();
+      if (asked.isJoined()) {
+        // One that has lost its start may also have become too short.
+        stays.forEach(stay -> period.reachBack(stay.first().enteredAtMillis() - gapMillis));
+      }
       return new Page<>(
-          page.items().stream().filter(asked.criteria::accepts).toList(), page.cursor());
+          stays.stream().filter(asked.criteria::isLongEnough).toList(), page.cursor());
     };
+  }
+
+  /// Keeps a misspelt name from giving a blank invoice.
+  void requireKnownNames(Asked asked, VisitTotals totals, BooleanSupplier isUnderWay) {
+    for (String tag : asked.criteria.tags()) {
+      names.requireTag(asked.operators, tag);
+    }
+    String device = asked.selection.device();
+    if (device != null && totals.isEmpty() && !asked.isForAll()) {
+      names.requireDevice(asked.selection.operator(), device);
+    }
+    String property = totals.unseenProperty();
+    if (property != null) {
+      names.requireProperty(asked.operators, property, isUnderWay);
+    }
   }
 
   private static Page<List<Stay>> eachAlone(Selection selection, Page<List<Visit>> page) {

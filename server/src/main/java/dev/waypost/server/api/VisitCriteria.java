@@ -9,6 +9,7 @@ import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What `/v1/visits` picks by, beyond the [Selection] that shards apply.
@@ -54,11 +55,26 @@ final class VisitCriteria {
     return selection.between(Math.max(selection.fromMillis(), exitedFrom()), selection.toMillis());
   }
 
+  List<String> tags() {
+    return tags;
+  }
+
   boolean accepts(Stay stay) {
-    return stay.dwellMillis() >= minDwellMillis
-        && hasWantedExit(stay.last().exitedAtMillis())
-        && groups.admit(stay.last().device())
-        && (zoneTags == null || hasWantedTag(stay.operator(), stay.last(), zoneTags));
+    return isLongEnough(stay) && partsOf(stay, Selection.of(stay.operator())).findAny().isPresent();
+  }
+
+  boolean isLongEnough(Stay stay) {
+    return stay.dwellMillis() >= minDwellMillis;
+  }
+
+  /// The wanted parts of a stay, whatever their dwell. A visit that lacks the tags divides it.
+  Stream<Stay> partsOf(Stay stay, Selection selection) {
+    Stream<Stay> parts =
+        zoneTags == null
+            ? Stream.of(stay)
+            : stay.runsOf(visit -> hasWantedTag(stay.operator(), visit, zoneTags), selection);
+    return parts.filter(
+        part -> hasWantedExit(part.last().exitedAtMillis()) && groups.admit(part.last().device()));
   }
 
   /// An open visit keeps an older revision for as long as its device is silent.

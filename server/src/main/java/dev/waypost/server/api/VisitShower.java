@@ -35,8 +35,9 @@ public record VisitShower(ExitCauses causes, ZoneHours hours) {
   /// Null if none of its revisions has opening hours.
   private @Nullable Long inHoursMillis(Stay stay) {
     return stay.visits().stream()
-        .map(visit -> hours.openMillis(stay.operator(), visit))
+        .map(visit -> hours.dwellOf(stay.operator(), visit))
         .filter(Objects::nonNull)
+        .map(ZoneHours.Dwell::inHoursMillis)
         .reduce(Long::sum)
         .orElse(null);
   }

@@ -16,14 +16,17 @@ import dev.waypost.model.HoursFilter;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.ZoneDetails;
+import dev.waypost.server.sink.ZoneHours;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Adds up closed stays by their operator and one key. For one thread.
@@ -31,6 +34,7 @@ final class VisitTotals {
   private static final String BY_PROPERTY = "property.";
   private static final int BYTES_PER_ROW = 400;
   private static final int CACHED_CHARS = 1 << 20;
+  private static final ZoneHours.Dwell NO_HOURS = new ZoneHours.Dwell(0, 0);
 
   /// @param key null for the zones that lack the property
   record Row(
@@ -53,7 +57,8 @@ final class VisitTotals {
   }
 
   private final VisitShower shower;
-  private final Function<Stay, @Nullable String> keyOf;
+  private final @Nullable String property;
+  private final BiFunction<String, Visit, @Nullable String> keyOf;
   private final long freeMillis;
   private final HoursFilter counted;
   private final Map<Key, Sums> sums = new HashMap<>();
@@ -61,33 +66,37 @@ final class VisitTotals {
 
   VisitTotals(Call call, VisitShower shower, ZoneDetails zones) {
     this.shower = shower;
-    keyOf = keyNamed(requireNonNullElse(call.param("by"), ""), zones);
+    String by = requireNonNullElse(call.param("by"), "");
+    property =
+        by.startsWith(BY_PROPERTY) && !by.equals(BY_PROPERTY)
+            ? by.substring(BY_PROPERTY.length())
+            : null;
+    keyOf = keyNamed(by, zones);
     freeMillis = 1000L * call.intParam("free_s", 0, 0, Integer.MAX_VALUE);
     counted = HoursFilter.named(call.param("hours"));
   }
 
-  private static Function<Stay, @Nullable String> keyNamed(String by, ZoneDetails zones) {
-    if (by.startsWith(BY_PROPERTY) && !by.equals(BY_PROPERTY)) {
-      return property(by.substring(BY_PROPERTY.length()), zones);
+  private BiFunction<String, Visit, @Nullable String> keyNamed(String by, ZoneDetails zones) {
+    if (property != null) {
+      return property(property, zones);
     }
     return switch (by) {
-      case "zone" -> stay -> stay.last().zone();
-      case "device" -> stay -> stay.last().device();
+      case "zone" -> (_, visit) -> visit.zone();
+      case "device" -> (_, visit) -> visit.device();
       default -> throw Problem.badRequest("by must be zone, device or property.NAME");
     };
   }
 
-  private static Function<Stay, @Nullable String> property(String name, ZoneDetails zones) {
+  private BiFunction<String, Visit, @Nullable String> property(String name, ZoneDetails zones) {
     LoadingCache<String, Optional<String>> values =
         Caffeine.newBuilder()
             .maximumWeight(CACHED_CHARS)
             .<String, Optional<String>>weigher((json, _) -> json.length())
             .executor(Runnable::run)
             .build(json -> textOf(KeptProperties.of(json).path(name)));
-    return stay -> {
-      Visit last = stay.last();
-      String json =
-          zones.of(stay.operator(), last.zone(), last.revision(), last.lastInsideAtMillis());
+    return (operator, visit) -> {
+      int revision = shower.hours().lastRevisionOf(operator, visit);
+      String json = zones.of(operator, visit.zone(), revision, visit.lastInsideAtMillis());
       return json == null ? null : values.get(json).orElse(null);
     };
   }
@@ -98,24 +107,38 @@ final class VisitTotals {
         : Optional.of(value.isContainerNode() ? value.toString() : value.asText());
   }
 
+  /// Each visit of a joined stay goes under its own key, and the free time is the stay's first.
   void add(Stay stay) {
-    if (stay.last().exitedAtMillis() == null) {
-      return;
-    }
-    Sums own = sums.computeIfAbsent(new Key(stay.operator(), keyOf.apply(stay)), this::begin);
-    long countedMillis = 0;
+    Set<Sums> met = new HashSet<>();
+    long freeLeftMillis = freeMillis;
     for (Visit visit : stay.visits()) {
-      Long open = shower.hours().openMillis(stay.operator(), visit);
-      own.inHoursMillis += open == null ? 0 : open;
-      countedMillis +=
-          open == null || counted == HoursFilter.ANY
-              ? visit.dwellMillis()
-              : counted == HoursFilter.IN ? open : visit.dwellMillis() - open;
+      var key = new Key(stay.operator(), keyOf.apply(stay.operator(), visit));
+      Sums own = sums.computeIfAbsent(key, this::begin);
+      ZoneHours.Dwell dwell =
+          requireNonNullElse(shower.hours().dwellOf(stay.operator(), visit), NO_HOURS);
+      long countedMillis =
+          visit.dwellMillis()
+              - switch (counted) {
+                case ANY -> 0;
+                case IN -> dwell.outOfHoursMillis();
+                case OUT -> dwell.inHoursMillis();
+              };
+      own.visits += met.add(own) ? 1 : 0;
+      own.dwellMillis += visit.dwellMillis();
+      own.inHoursMillis += dwell.inHoursMillis();
+      own.overMillis += Math.max(0, countedMillis - freeLeftMillis);
+      own.unobservedMillis += visit.unobservedMillis();
+      freeLeftMillis = Math.max(0, freeLeftMillis - countedMillis);
     }
-    own.visits++;
-    own.dwellMillis += stay.dwellMillis();
-    own.overMillis += Math.max(0, countedMillis - freeMillis);
-    own.unobservedMillis += stay.unobservedMillis();
+  }
+
+  boolean isEmpty() {
+    return sums.isEmpty();
+  }
+
+  /// The property that the totals are by, if no visit's zone has had it.
+  @Nullable String unseenProperty() {
+    return sums.keySet().stream().allMatch(key -> key.key == null) ? property : null;
   }
 
   private Sums begin(Key key) {

@@ -63,7 +63,7 @@ public record VisitsApi(
     WholePeriod period = stays.periodOf(call, asked);
     answer(
         call,
-        shown(period.guarding(stays.visits(asked)), asked.isJoined()),
+        shown(stays.visits(asked, period, _ -> true), asked.isJoined()),
         (visits, next) -> new Visits(visits, next, period.completeFrom()),
         asked.isJoined()
             ? Map.of("episodes", visit -> String.join(" ", requireNonNull(visit.episodes())))
@@ -87,7 +87,8 @@ public record VisitsApi(
     var totals = new VisitTotals(call, shower, zones);
     boolean asCsv = call.prefers("csv", "text/csv", "json");
     WholePeriod period = stays.periodOf(call, asked);
-    try (var pager = pager(call, Listings.MAX_PAGE, period.guarding(stays.visits(asked)));
+    var closed = stays.visits(asked, period, stay -> stay.last().exitedAtMillis() != null);
+    try (var pager = pager(call, Listings.MAX_PAGE, closed);
         var sums = readers.open(StayQueries.payer(call), 0)) {
       String cursor = null;
       do {
@@ -96,6 +97,7 @@ public record VisitsApi(
         sums.hold(totals.heapBytes());
         cursor = step.cursor();
       } while (cursor != null && call.isOpen());
+      stays.requireKnownNames(asked, totals, call::isOpen);
       if (asCsv) {
         totals.writeTo(new CsvWriter(pager.paced(call.export(Listings.CSV, stagingFolder))));
       } else {

@@ -11,16 +11,23 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.HourMarks;
 import dev.waypost.model.Notice;
 import dev.waypost.store.Visit;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Holds alerts and visits against the opening hours of their own revisions. It may block, if this
-/// node has yet to learn of one. Safe for any thread.
+/// Holds alerts and visits against the opening hours of their revisions. It may block, if this node
+/// has yet to learn of one. Safe for any thread.
 public final class ZoneHours {
   private static final int CACHED_CHARS = 2 << 20;
   private static final String NO_HOURS = "";
+
+  private static final long UNHEARD_MILLIS = Duration.ofMinutes(5).toMillis();
+  private static final long YEAR_MILLIS = Duration.ofDays(366).toMillis();
+
+  /// Time in a zone with no hours is neither.
+  public record Dwell(long inHoursMillis, long outOfHoursMillis) {}
 
   private final Supplier<Revisions> revisions;
   private final Descriptions<String> described;
@@ -63,29 +70,71 @@ public final class ZoneHours {
       String json = carriesZones ? null : ofShape(alert.operator(), zone.id(), zone.revision());
       OpeningHours hours =
           parse(json != null ? json : described.of(alert, zone.id(), zone.revision()));
-      if (hours != null && flag != Alert.OUT_OF_HOURS) {
+      if (hours != null && (flag & Alert.OUT_OF_HOURS) == 0) {
         flag = hours.isOpenAt(alert.timeMillis()) ? Alert.IN_HOURS : Alert.OUT_OF_HOURS;
+        flag |= mayHaveLeftInOtherHours(alert, hours) ? Alert.DOUBTFUL_HOURS : 0;
       }
     }
     return alert.with(flag);
+  }
+
+  private static boolean mayHaveLeftInOtherHours(Alert alert, OpeningHours hours) {
+    if (alert.type() != Alert.Type.EXIT || alert.has(Alert.ZONE_EDIT | Alert.RETIRED)) {
+      return false;
+    }
+    // Every kind of time that there is comes within a year, and a wild clock's gap could be ages.
+    long unheard = Math.min(alert.timeMillis() - alert.lastInsideAtMillis(), YEAR_MILLIS);
+    if (unheard <= UNHEARD_MILLIS) {
+      return false;
+    }
+    long open = hours.openMillis(alert.timeMillis() - unheard, alert.timeMillis());
+    return (hours.isOpenAt(alert.timeMillis()) ? unheard - open : open) > UNHEARD_MILLIS;
   }
 
   public HourMarks marksOf(byte[] groups) {
     return HourMarks.of(groups, this::mark);
   }
 
-  /// How much of a visit's dwell was in hours, or null if its zone has none.
-  public @Nullable Long openMillis(String operator, Visit visit) {
-    String json = ofShape(operator, visit.zone(), visit.revision());
-    OpeningHours hours =
-        parse(
-            json != null
-                ? json
-                : described.of(
-                    operator, visit.zone(), visit.revision(), visit.lastInsideAtMillis()));
-    return hours == null
-        ? null
-        : hours.openMillis(visit.enteredAtMillis(), visit.enteredAtMillis() + visit.dwellMillis());
+  /// Null if the zone had no hours during the visit.
+  public @Nullable Dwell dwellOf(String operator, Visit visit) {
+    Dwell sum = null;
+    for (VisitPart part : partsOf(operator, visit)) {
+      OpeningHours hours = parse(of(operator, visit, part.revision()));
+      if (hours != null) {
+        long open = hours.openMillis(part.fromMillis(), part.toMillis());
+        long closed = part.toMillis() - part.fromMillis() - open;
+        sum =
+            sum == null
+                ? new Dwell(open, closed)
+                : new Dwell(sum.inHoursMillis + open, sum.outOfHoursMillis + closed);
+      }
+    }
+    return sum;
+  }
+
+  /// The last revision under which the device was inside.
+  public int lastRevisionOf(String operator, Visit visit) {
+    return (visit.flags() & Alert.ZONE_EDIT) == 0
+        ? visit.revision()
+        : partsOf(operator, visit).getFirst().revision();
+  }
+
+  private List<VisitPart> partsOf(String operator, Visit visit) {
+    Revisions all = revisions.get();
+    int own = all.find(operator, visit.zone(), visit.revision());
+    if (own == Revisions.NONE) {
+      var _ = of(operator, visit, visit.revision()); // It fetches what this node lacks.
+      all = revisions.get();
+      own = all.find(operator, visit.zone(), visit.revision());
+    }
+    return VisitPart.of(visit, own, all);
+  }
+
+  private @Nullable String of(String operator, Visit visit, int revision) {
+    String json = ofShape(operator, visit.zone(), revision);
+    return json != null
+        ? json
+        : described.of(operator, visit.zone(), revision, visit.lastInsideAtMillis());
   }
 
   /// The quick way, which decodes no zone. Null unless this node has that revision, as a shape.
