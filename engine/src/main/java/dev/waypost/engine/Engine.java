@@ -171,6 +171,7 @@ public final class Engine implements CurrentEngine {
   public void apply(Tick tick, PositionBatch batch, AlertWriter out) {
     int size = out.size();
     applyUndigested(tick, calendar, batch, out);
+    world.endDelays();
     pipeline.digest.addAlerts(out.array(), size, out.size() - size);
     digestSomeRows();
   }

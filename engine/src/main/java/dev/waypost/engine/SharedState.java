@@ -74,7 +74,7 @@ final class SharedState {
       pipeline.table.addVacant();
     } else {
       pipeline.table.add(tableHash);
-      pipeline.adopt(device);
+      pipeline.adoptSaved(device);
     }
     pipeline.digest.cursor += number < digestCursor ? 1 : 0;
     pipeline.sweep.cursor += number < sweepCursor ? 1 : 0;

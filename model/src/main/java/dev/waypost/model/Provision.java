@@ -273,7 +273,8 @@ public enum Provision {
   /// A stop, a refusal and a slow save each lengthen only the waits that they can touch.
   OUR_DELAYS_CHANGE_NO_ALERT(Rules.V7),
 
-  /// An engine that was saved and loaded has the state of one that ran on.
+  /// An engine that was saved and loaded has the state of one that ran on, and no digest depends on
+  /// a replica's files.
   THE_LOG_ALONE_DECIDES(Rules.V7),
 
   /// A stamp that a wrong clock has left ahead is not taken for the time.

@@ -207,10 +207,17 @@ public final class ShardState {
       findings.breakOff();
     }
     boolean needsCheckpoint = finish(stamp, entry) || generation() != generation;
-    if (needsCheckpoint) {
+    if (needsCheckpoint || isAlwaysAudited(entry)) {
       judging.audit();
     }
     return needsCheckpoint;
+  }
+
+  /// Whether a retention changes anything depends on this replica's files. An audit changes the
+  /// digest, so it must not.
+  private static boolean isAlwaysAudited(Entry entry) {
+    return entry.rules().has(Provision.THE_LOG_ALONE_DECIDES)
+        && entry.commands().stream().anyMatch(Command.Retain.class::isInstance);
   }
 
   private int generation() {

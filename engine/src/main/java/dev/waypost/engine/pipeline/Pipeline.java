@@ -27,6 +27,7 @@ import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.Guess;
 import dev.waypost.model.Position;
+import dev.waypost.model.Provision;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,23 @@ public final class Pipeline {
   /// Takes up a device whose state has been filled in from elsewhere: its timer, and its part in
   /// all that is counted.
   public void adopt(Device device) {
+    takeUp(device);
+    waits.countWaiting(device);
+  }
+
+  /// The same for one from a snapshot. Its flag may be older than the rest of its state, and stays
+  /// so, as on the replicas that did not load it.
+  public void adoptSaved(Device device) {
+    if (!world.has(Provision.THE_LOG_ALONE_DECIDES)) {
+      adopt(device);
+      return;
+    }
+    boolean waiting = device.has(Device.WAITING);
+    takeUp(device);
+    waits.setWaiting(device, waiting);
+  }
+
+  private void takeUp(Device device) {
     if (device.wakeAt() == Meter.OVERDUE) {
       device.operator().arrears.overdue.set(device.index());
     } else if (device.wakeAt() != Limits.NEVER) {
@@ -164,7 +182,6 @@ public final class Pipeline {
     inquiries.adopt(device);
     world.zonesLeft.list(device);
     device.set(Device.WAITING, false);
-    waits.countWaiting(device);
     world.count(Counter.DEVICES);
     world.count(Counter.HELD, device.waitingPositions());
   }

@@ -165,8 +165,11 @@ public final class Waits {
   }
 
   public void countWaiting(Device device) {
-    boolean waiting =
-        device.isHeldUp() || LateVisits.isComing(device) || Inquiries.isAwaited(device);
+    setWaiting(
+        device, device.isHeldUp() || LateVisits.isComing(device) || Inquiries.isAwaited(device));
+  }
+
+  public void setWaiting(Device device, boolean waiting) {
     if (waiting != device.has(Device.WAITING)) {
       device.set(Device.WAITING, waiting);
       device.operator().waiting += waiting ? 1 : -1;

@@ -105,7 +105,9 @@ final class Common implements Schedule.Calendar {
   void end() {
     world.meter.rest();
     meter.end();
+    world.endDelays();
     for (Slice slice : current().all()) {
+      slice.world.endDelays();
       slice.strangers.forEach(own -> own.shareClockOf(world.operators.named(own.name)));
       slice.strangers.clear();
     }

@@ -406,7 +406,8 @@ public final class Device extends DeviceRow {
         : viewTimeMillis();
   }
 
-  /// The open episodes, for reading only, and good until another device's are asked for.
+  /// The open episodes, or null for none. They are for reading only, and good until another
+  /// device's are asked for.
   public @Nullable Episodes episodes() {
     return rows.episodes.read(index);
   }
@@ -442,7 +443,7 @@ public final class Device extends DeviceRow {
 
   /// Brings the row up to date with a change to its episodes.
   public void episodesChanged() {
-    Episodes episodes = episodes();
+    Episodes episodes = rows.episodes.kept(index);
     set(INSIDE, episodes != null && episodes.size() > 0);
     set(IN_MARGIN, episodes != null && episodes.inMarginCount() > 0);
     if (episodes != null && episodes.size() == 0) {

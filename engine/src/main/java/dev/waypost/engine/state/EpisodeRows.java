@@ -7,8 +7,9 @@ import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Provision;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Every device's open [Episodes], by its number. Nearly all devices have a few at most. Theirs lie
@@ -53,7 +54,7 @@ public final class EpisodeRows {
   }
 
   private final EpisodeCache cache;
-  private final BooleanSupplier isCanonical;
+  private final Predicate<Provision> rules;
   private final OpeningOrder order = new OpeningOrder();
   private final ByteReader reader = new ByteReader();
   private final ByteWriter writer = new ByteWriter();
@@ -72,14 +73,14 @@ public final class EpisodeRows {
   private boolean changed;
 
   /// @param own false if the objects are all borrowed from other rows, and must never be changed
-  EpisodeRows(Spill spill, boolean own, BooleanSupplier isCanonical) {
-    this.isCanonical = isCanonical;
+  EpisodeRows(Spill spill, boolean own, Predicate<Provision> rules) {
+    this.rules = rules;
     cache = new EpisodeCache(spill);
     generation = own ? 0 : -1;
   }
 
   private @Nullable OpeningOrder order() {
-    return isCanonical.getAsBoolean() ? order : null;
+    return rules.test(Provision.STATE_HAS_ONE_FORM) ? order : null;
   }
 
   private static int offset(int device) {
@@ -99,8 +100,17 @@ public final class EpisodeRows {
     return cells[at] == OBJECT ? requireNonNull(objects[device]).size() : cells[at + 1];
   }
 
-  /// For reading only.
+  /// For reading only. A change may leave an empty object, which no snapshot has, so that too is
+  /// null.
   @Nullable Episodes read(int device) {
+    Episodes kept = kept(device);
+    return kept != null && kept.size() == 0 && rules.test(Provision.THE_LOG_ALONE_DECIDES)
+        ? null
+        : kept;
+  }
+
+  /// The same, but it may be empty.
+  @Nullable Episodes kept(int device) {
     if (device == decodedDevice) {
       return decoded;
     }
@@ -117,7 +127,7 @@ public final class EpisodeRows {
   }
 
   Episodes change(int device) {
-    Episodes episodes = read(device);
+    Episodes episodes = kept(device);
     if (episodes == null) {
       putAway();
       decodedDevice = device;

@@ -105,7 +105,7 @@ public final class World {
     this.probe = catalog.newProbe();
     this.operators = operators;
     this.spill = spill;
-    var episodes = new EpisodeRows(spill, !aside, () -> has(Provision.STATE_HAS_ONE_FORM));
+    var episodes = new EpisodeRows(spill, !aside, this::has);
     rows = new Rows(episodes, catalog.horizon().version());
     watches = rows.watches;
     pasts = real == null ? new PastCache(this) : real.pasts;
@@ -181,6 +181,14 @@ public final class World {
       operators.takeDelays(newDelays);
     } else {
       operators.setDelays(newDelays);
+    }
+  }
+
+  /// Forgets a tick's delays, which no snapshot has, before an erasure or a compaction can read
+  /// them.
+  public void endDelays() {
+    if (!delays.isEmpty() && has(Provision.THE_LOG_ALONE_DECIDES)) {
+      setDelays(Map.of());
     }
   }
 
