@@ -18,7 +18,8 @@ public interface CurrentEngine extends ShardEngine {
   /// The one of them that a device is in, or would be.
   Engine sliceOf(String operator, String device);
 
-  /// Notes whose positions were refused up to the end of a tick, before that is applied.
+  /// Notes whose positions were refused, or met an outage, up to the end of a tick, before that is
+  /// applied.
   void noteRefusals(Set<String> operators, Tick next);
 
   /// The first half of going over to the catalog's next generation. Its results are taken as those

@@ -18,6 +18,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Survivors;
@@ -191,7 +192,12 @@ public final class Engine implements CurrentEngine {
   public void noteRefusals(Set<String> operators, Tick next) {
     for (String name : operators) {
       for (Operator operator : world.operators.select(name.equals(Tick.EVERYONE) ? null : name)) {
-        operator.clock.refusedAt = world.now(operator) + Math.max(0, next.elapsedMillis());
+        long stoodMillis =
+            world.has(Provision.OUR_DELAYS_CHANGE_NO_ALERT)
+                ? next.delays().getOrDefault(operator.name, Delay.NONE).stoodMillis()
+                : 0;
+        operator.clock.refusedAt =
+            world.now(operator) + Math.max(0, next.elapsedMillis() - stoodMillis);
       }
     }
   }

@@ -182,6 +182,23 @@ public final class ExportedWaits {
     return millis;
   }
 
+  /// The operators that stood in a tick for what was long enough to be an outage. An export does
+  /// not say whether it was one.
+  Set<String> outagesIn(Tick tick) {
+    Set<String> operators = new HashSet<>();
+    tick.delays()
+        .forEach(
+            (operator, delay) -> {
+              var own = spells.getOrDefault(operator, Collections.emptyNavigableMap());
+              var spell = delay.stoodMillis() > 0 ? own.lowerEntry(tick.wallMillis()) : null;
+              if (spell != null
+                  && spell.getValue() - spell.getKey() >= Tick.SHORTEST_OUTAGE_MILLIS) {
+                operators.add(operator);
+              }
+            });
+    return operators;
+  }
+
   /// The next tick, with its delays.
   Tick tick(long wallMillis, long elapsedMillis, long catalogVersion, Rules rules) {
     while (!starts.isEmpty() && starts.firstKey() < wallMillis) {

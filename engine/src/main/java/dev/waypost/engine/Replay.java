@@ -16,6 +16,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import java.util.ArrayList;
@@ -221,12 +222,12 @@ public final class Replay {
     long elapsed = runs ? clockMillis - tickedMillis : 0;
     tickedMillis = clockMillis;
     long wallMillis = clockMillis == ABSENT ? 0 : clockMillis;
-    judge(
-        waits.tick(wallMillis, elapsed, catalog.version(), engine.rules()),
-        rows,
-        offset,
-        length,
-        out);
+    Tick tick = waits.tick(wallMillis, elapsed, catalog.version(), engine.rules());
+    if (engine.rules().has(Provision.OUR_DELAYS_CHANGE_NO_ALERT)
+        && engine instanceof CurrentEngine current) {
+      current.noteRefusals(waits.outagesIn(tick), tick);
+    }
+    judge(tick, rows, offset, length, out);
   }
 
   private void judge(Tick tick, byte[] rows, int offset, int length, AlertWriter out) {

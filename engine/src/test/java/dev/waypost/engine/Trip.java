@@ -222,6 +222,22 @@ final class Trip {
     return this;
   }
 
+  /// Lets time pass in which waits stand, and the log says that devices tried in vain.
+  Trip outage(Duration time) {
+    Set<String> operators = Set.of(OPERATOR);
+    long millis = time.toMillis();
+    engine.noteRefusals(
+        operators,
+        new Tick(
+            wallMillis + millis,
+            millis,
+            version(),
+            standstill(operators, millis),
+            Set.of(),
+            Tick.Portion.UNMETERED));
+    return pass(time, operators, Set.of());
+  }
+
   static Map<String, Delay> standstill(Set<String> operators, long millis) {
     return operators.stream().collect(toMap(name -> name, _ -> new Delay(millis, 0, 0)));
   }

@@ -130,24 +130,28 @@ class VigilTest {
 
   @Test
   void afterOurOutageADeviceHasAnotherTurn() {
-    silentAfter(6).stay(OUT, 10).seconds(4).pass(Duration.ofMinutes(5), Set.of(OPERATOR), Set.of());
+    silentAfter(6).stay(OUT, 10).seconds(4).outage(Duration.ofMinutes(5));
     trip.seconds(12).expect();
     trip.trickle(trip.record(OUT, 60), 1).expect();
     trip.seconds(6).expect("silent 70 presumed");
   }
 
-  /// A starved node hides a silence of 14 s in this way, with no failure at all.
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void soItHasAfterShortDelaysThatAddUpToASecond(int delays) {
+  @ValueSource(ints = {3, 4, 10})
+  void butNotAfterSlowSavesHoweverTheyAddUp(int delays) {
     silentAfter(10).stay(OUT, 10);
     for (int second = 0; second < 14; second++) {
       trip.pass(Duration.ofMillis(300), second < delays ? Set.of(OPERATOR) : Set.of(), Set.of());
       trip.pass(Duration.ofMillis(700));
     }
 
-    assertThat(trip.alerts()).hasSize(delays == 3 ? 1 : 0);
-    trip.seconds(15).expect("silent 10 presumed");
+    trip.expect("silent 10 presumed");
+  }
+
+  @Test
+  void thatTurnBeginsAtTheOutagesEnd() {
+    silentAfter(6).stay(OUT, 10).seconds(4).outage(Duration.ofMinutes(5));
+    trip.seconds(14).expect().seconds(3).expect("silent 10 presumed");
   }
 
   @Test

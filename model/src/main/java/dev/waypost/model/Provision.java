@@ -270,7 +270,7 @@ public enum Provision {
   /// A late visit is listed once, and gets its alerts wherever the pair's order allows.
   LATE_VISITS_ARE_DECIDED_ONCE(Rules.V7),
 
-  /// A stop, a refusal and a slow save each lengthen only the waits that they can touch.
+  /// The log tells an outage from a slow save, and every shard hears of refusals for a limit.
   OUR_DELAYS_CHANGE_NO_ALERT(Rules.V7),
 
   /// An engine that was saved and loaded has the state of one that ran on, and no digest depends on

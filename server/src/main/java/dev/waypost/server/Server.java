@@ -4,6 +4,7 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.PauseWatch;
+import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.group.GroupKeeper;
 import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.identity.NotRestored;
@@ -144,17 +145,20 @@ public final class Server implements AutoCloseable {
         new Chore(
             "grant credit",
             Credit.TICK,
-            () ->
-                node.shards()
-                    .report(
-                        Stream.of(
-                                credit.tick(),
-                                loops.tick(),
-                                signIns.tick(),
-                                node.holdups(),
-                                spacing.tick(System.nanoTime()))
-                            .flatMap(List::stream)
-                            .toList()));
+            () -> {
+              List<Holdup> held = credit.tick();
+              node.shards()
+                  .report(
+                      Stream.of(
+                              held,
+                              ingest.aftermath().tick(held, node.shards().hearsOfOutage()),
+                              loops.tick(),
+                              signIns.tick(),
+                              node.holdups(),
+                              spacing.tick(System.nanoTime()))
+                          .flatMap(List::stream)
+                          .toList());
+            });
     var malformed = new MalformedList(node.catalog()::likelyMillis);
     BiPredicate<String, String> hasDevice =
         (operator, id) -> node.queries().device(operator, id).isPresent();

@@ -1,6 +1,7 @@
 package dev.waypost.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
@@ -11,6 +12,7 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
+import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A node whose shards answer nothing for a while, and real clients that flood it.
 class CreditTest {
@@ -82,6 +86,38 @@ class CreditTest {
           .allMatch(holdup -> holdup.sender() > 0);
       nodes.shards.answering.complete(null);
       sent.join();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"new,TURNED_AWAY", "known,LIMITED"})
+  void aRequestThatALimitRefusesIsReportedByWhetherItHadOtherDevices(String first, Holdup.Kind kind)
+      throws InterruptedException {
+    try (var nodes = new TestNodes(1, 1);
+        var client =
+            WaypostClient.connect(optionsOf(nodes, "acme").withPatience(Duration.ofSeconds(5)))) {
+      nodes.shards.limited = row -> row.device().equals("new");
+      String row = "{\"device\":\"%s\",\"seq\":1,\"lat\":52,\"lon\":21}\n";
+      String body = row.formatted(first) + row.formatted("new");
+      assertThatThrownBy(() -> client.http().post("/v1/positions", body))
+          .hasMessageContaining("at a limit");
+
+      awaitThat(() -> nodes.reported.stream().anyMatch(each -> each.kind().isOfLimit()));
+      assertThat(nodes.reported)
+          .filteredOn(each -> each.kind().isOfLimit())
+          .allMatch(each -> each.kind() == kind && each.operator().equals("acme"));
+    }
+  }
+
+  @Test
+  void aQueueBehindALimitStopsWaitsForAQuarterOfAnHour() {
+    AtomicLong nanos = new AtomicLong();
+    Credit credit = new Credit(32 << 20, nanos::get);
+    var refusal = new Problem(429, "at a limit", Duration.ofSeconds(6)).with("limit", "devices");
+    for (int minute = 0; minute < 20; minute++) {
+      nanos.set(Duration.ofMinutes(minute).toNanos());
+      credit.take(new FlowKey("acme", false), 100).withQueue().answered(refusal);
+      assertThat(credit.tick()).extracting(Holdup::stopsWaits).containsExactly(minute < 15);
     }
   }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -249,6 +250,22 @@ class MqttTest {
     nodes.reported.clear();
     awaitThat(() -> reportsOf("b") > 3);
     assertThat(nodes.reported).extracting(Holdup::operator).containsOnly("a", "b");
+  }
+
+  @Test
+  void aBridgeThatALimitHasStoppedIsReportedForAllThatItCarries() throws Exception {
+    nodes.shards.limitedFor = Duration.ofMillis(100);
+    nodes.shards.limited = row -> row.device().equals("new");
+    MqttPublisher bridge = connected(nodes.secret.adminKey());
+    String header = "operator,device,seq,lat,lon\n";
+    bridge.write(bridge.publication(1, "all", header + "neighbour,known,1,1,1\n"));
+    assertThat(bridge.acknowledged()).isOne();
+    bridge.write(bridge.publication(2, "all", header + "acme,new,1,1,1\n"));
+
+    Supplier<List<String>> stopped =
+        () -> nodes.reported.stream().filter(Holdup::stopsWaits).map(Holdup::operator).toList();
+    awaitThat(() -> stopped.get().containsAll(List.of("acme", "neighbour")));
+    assertThat(stopped.get()).containsOnly("acme", "neighbour");
   }
 
   @Test

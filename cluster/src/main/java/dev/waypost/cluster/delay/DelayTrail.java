@@ -23,6 +23,7 @@ final class DelayTrail {
   private long lagNanos;
   private long delayNanos;
   private boolean rising;
+  private boolean stood;
   private long peakNanos;
   private long peakedNanos;
   private long usualNanos;
@@ -42,10 +43,16 @@ final class DelayTrail {
     return delayNanos <= PROMPT.toNanos() && nowNanos - peakedNanos > LONGEST_MEMORY.toNanos();
   }
 
+  /// Whether the clock stands for a delay that is longer than this.
+  boolean isFallingBehind(Duration least) {
+    return stood && delayNanos > least.toNanos();
+  }
+
   /// Returns how much of a step counts against waits, which is `mostNanos` at most.
   long advance(long newDelayNanos, long stepNanos, long mostNanos, long nowNanos) {
     watchPeaks(Math.min(newDelayNanos, Holdup.LONGEST.toNanos()), nowNanos);
     long owedNanos = delayNanos > PROMPT.toNanos() ? delayNanos - lagNanos : 0;
+    stood = 2 * owedNanos > stepNanos;
     long countNanos = Math.min(mostNanos, stepNanos - Math.clamp(owedNanos, 0, stepNanos));
     long expectedNanos = Math.max(delayNanos, nowNanos - usualUntilNanos < 0 ? usualNanos : 0);
     long allowedNanos = (long) (MARGIN * expectedNanos);

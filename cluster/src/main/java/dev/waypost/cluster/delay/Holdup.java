@@ -3,7 +3,9 @@ package dev.waypost.cluster.delay;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /// Word that we are keeping positions from their shards. It holds until `untilNanos`, by
 /// [System#nanoTime], unless its source renews it.
@@ -12,7 +14,7 @@ import java.util.List;
 /// @param sender a sender that mixes operators, or [Origin#ANONYMOUS]. If there is one, all the
 ///   operators that it carries are held up too, and `EVERYONE` means only those
 /// @param delayNanos for [Kind#LATE], how long we have had the oldest unsaved row; for
-///   [Kind#BEHIND], its age
+///   [Kind#BEHIND], its age. The two kinds for limits say what it is for them
 /// @param tag the same in all copies of one report, so that no node hears it twice
 public record Holdup(
     Kind kind, String operator, long sender, long delayNanos, long untilNanos, long tag) {
@@ -34,7 +36,7 @@ public record Holdup(
   public static final Duration LONGEST_ABSENCE = Duration.ofSeconds(15);
 
   /// No wait for a backlog is longer, so neither is a delay that we count.
-  static final Duration LONGEST = Duration.ofMinutes(15);
+  public static final Duration LONGEST = Duration.ofMinutes(15);
 
   /// Beyond this many operators or senders, naming them costs more than it gains.
   public static final int MOST_NAMED = 512;
@@ -67,6 +69,26 @@ public record Holdup(
     return new Holdup(Kind.OUTAGE, Tick.EVERYONE, 0, nowNanos + recovery.toNanos());
   }
 
+  /// Beyond [#MOST_NAMED], the worst of each kind stands for all, and holds up everyone.
+  public static List<Holdup> fewer(List<Holdup> holdups) {
+    if (holdups.size() <= MOST_NAMED) {
+      return holdups;
+    }
+    Map<Kind, Holdup> worst = new EnumMap<>(Kind.class);
+    for (Holdup each : holdups) {
+      Holdup known = worst.getOrDefault(each.kind, each);
+      long untilNanos = known.untilNanos + Math.max(0, each.untilNanos - known.untilNanos);
+      long delayNanos = Math.max(each.delayNanos, known.delayNanos);
+      worst.put(each.kind, new Holdup(each.kind, Tick.EVERYONE, delayNanos, untilNanos));
+    }
+    return List.copyOf(worst.values());
+  }
+
+  /// Whether it is a refusal for which waits stand still.
+  public boolean stopsWaits() {
+    return kind == Kind.REFUSED || (kind == Kind.LIMITED && delayNanos > 0);
+  }
+
   Holdup told(long spareNanos, long newTag) {
     return new Holdup(kind, operator, sender, delayNanos, untilNanos + spareNanos, newTag);
   }
@@ -91,6 +113,17 @@ public record Holdup(
     /// Word of some node is this late, so any sender that we do not hear from may be too.
     UNSURE,
     /// Senders keep their rows for up to this long on our account, before any other delay begins.
-    GATHERING
+    GATHERING,
+    /// Other devices' positions wait behind some that a limit refuses. A limit may hold for days,
+    /// so after [#LONGEST] its delay is 0, and waits run again.
+    LIMITED,
+    /// A limit has been refusing some rows for this long, and nothing shows whether others wait
+    /// behind them. They may, as far as a shard has had nothing of that operator since.
+    TURNED_AWAY;
+
+    /// Nodes know these only with [dev.waypost.model.Provision#OUR_DELAYS_CHANGE_NO_ALERT].
+    public boolean isOfLimit() {
+      return this == LIMITED || this == TURNED_AWAY;
+    }
   }
 }

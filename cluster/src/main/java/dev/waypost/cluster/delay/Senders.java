@@ -464,7 +464,9 @@ public final class Senders {
 
   /// If a node cannot say which gateway waits, it may be any that this shard does not hear from.
   private Iterable<Sender> gatewaysOf(Holdup report, long nowNanos) {
-    if (report.sender() == Origin.UNNAMED_GATEWAY && report.kind() != Kind.REFUSED) {
+    if (report.sender() == Origin.UNNAMED_GATEWAY
+        && report.kind() != Kind.REFUSED
+        && !report.kind().isOfLimit()) {
       return gateways.stream().filter(gateway -> isUnheard(gateway, nowNanos)).toList();
     }
     Sender sender =

@@ -40,6 +40,7 @@ public final class WaitClock {
   private final Senders senders;
   private final LongFunction<List<Holdup>> holdupsAt;
   private final Gathering gathering = new Gathering();
+  private final VainTries vainTries = new VainTries();
   private final DelayTrail common;
   private final Map<String, DelayTrail> trails = new HashMap<>();
 
@@ -50,6 +51,7 @@ public final class WaitClock {
 
   private long lookedNanos;
   private long outageEndNanos;
+  private Set<String> barred = Set.of();
 
   /// Senders need a moment to find a new owner. If it follows a failure, the holdups say so.
   public WaitClock(Senders senders, LongFunction<List<Holdup>> holdupsAt, long nowNanos) {
@@ -65,6 +67,21 @@ public final class WaitClock {
     outageEndNanos = nowNanos + Math.max(outageEndNanos - nowNanos, lasts.toNanos());
   }
 
+  /// These operators are refused all positions. Their waits run whatever lies behind that, since
+  /// only the end of a wait may free what their limit counts.
+  public void setBarred(Set<String> operators) {
+    barred = operators;
+  }
+
+  /// The operators whose devices may have been trying in vain to reach the shard, at the last look.
+  public Set<String> triedInVain() {
+    Set<String> names = new HashSet<>(vainTries.names());
+    if (names.remove(CROWD)) {
+      names.addAll(senders.crowd(lookedNanos));
+    }
+    return names;
+  }
+
   /// Counts the time since the last look.
   public void look(long nowNanos) {
     long stepNanos = nowNanos - lookedNanos;
@@ -74,6 +91,8 @@ public final class WaitClock {
     boolean outage = lookedNanos - outageEndNanos < 0; // At any time since the last look.
     lookedNanos = nowNanos;
     Set<String> stopped = new HashSet<>();
+    Set<String> limited = new HashSet<>();
+    Map<String, Long> turnedAway = new HashMap<>();
     Map<String, Long> delays = new HashMap<>();
     long unsureNanos = 0;
     boolean frozen = stepNanos > OutageWatch.FROZEN.toNanos();
@@ -88,8 +107,17 @@ public final class WaitClock {
         case REFUSED -> stopped.add(holdup.operator());
         case LATE, BEHIND -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
         case BACKLOG -> backlogPaused.add(holdup.operator());
+        case TURNED_AWAY -> turnedAway.merge(holdup.operator(), holdup.delayNanos(), Math::max);
+        case LIMITED -> {
+          String operator = holdup.operator();
+          limited.add(operator);
+          if (holdup.stopsWaits() && mayStandForLimit(operator)) {
+            stopped.add(operator);
+          }
+        }
       }
     }
+    limited.addAll(unheardFor(turnedAway, nowNanos));
     Set<String> unheard = outage || unsureNanos > 0 ? senders.unheard(nowNanos) : Set.of();
     if (outage) {
       stopped.addAll(unheard);
@@ -101,7 +129,27 @@ public final class WaitClock {
       onOutage(OutageWatch.recoveryAfter(stepNanos), nowNanos);
     }
     boolean all = frozen || stopped.contains(EVERYONE) || stopped.size() > Holdup.MOST_NAMED;
-    count(all ? Set.of(EVERYONE) : stopped, delays, runNanos, nowNanos);
+    Set<String> standing = all ? Set.of(EVERYONE) : stopped;
+    count(standing, delays, runNanos, nowNanos);
+    vainTries.advance(standing, limited, stepNanos);
+    vainTries.noteDelay(EVERYONE, common);
+    trails.forEach(vainTries::noteDelay);
+  }
+
+  private boolean mayStandForLimit(String operator) {
+    return !operator.equals(EVERYONE) && !barred.contains(operator) && !barred.contains(EVERYONE);
+  }
+
+  /// Those of which this shard has logged nothing for so long.
+  private List<String> unheardFor(Map<String, Long> nanosByName, long nowNanos) {
+    if (nanosByName.isEmpty()) {
+      return List.of();
+    }
+    Map<String, Long> newest = senders.newestNanos(nanosByName.keySet(), nowNanos);
+    return nanosByName.entrySet().stream()
+        .filter(each -> nowNanos - newest.getOrDefault(each.getKey(), nowNanos) >= each.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void count(Set<String> stopped, Map<String, Long> delays, long stepNanos, long nowNanos) {

@@ -26,6 +26,7 @@ import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionBatch;
@@ -131,6 +132,7 @@ public final class Owner implements Ownership {
       Duration out =
           Duration.ofMillis(Math.min(outMillis, LONGEST_OUTAGE.toMillis())).plusSeconds(1);
       queue.onOutage(System.nanoTime() - out.toNanos(), System.nanoTime());
+      var _ = refusals.look(Set.of(Tick.EVERYONE));
     }
     allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);
@@ -318,7 +320,7 @@ public final class Owner implements Ownership {
     if (cutting.isDone() && machine.checkpoints().isOverfull()) {
       cutting = log(new Command.Cut());
     }
-    boolean refusalEnded = refusals.look(barred());
+    boolean refusalEnded = refusals.look(scheduler.withThoseKeptAway(barred()));
     long held =
         moveTurn.mostVersion(
             node.catalog().version(),

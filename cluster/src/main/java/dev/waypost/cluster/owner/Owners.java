@@ -79,7 +79,7 @@ public final class Owners implements Ownership.Factory {
   }
 
   /// The newest that every replica can judge by.
-  Rules rules() {
+  public Rules rules() {
     return Level.rules(control.view());
   }
 

@@ -8,10 +8,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /// The operators whose devices may have tried in vain to reach a shard since its last entry,
-/// because of a limit or of sinks that are too far behind. Thread-safe.
-///
-/// Their waits cannot simply stand, as they do in an outage, since only the end of a wait frees
-/// what some limits count.
+/// because of an outage, a limit or sinks that are too far behind. Each such device gets another
+/// turn before it counts as silent. Thread-safe.
 final class Refusals {
   private final Set<String> unlogged = new HashSet<>();
 
@@ -28,7 +26,7 @@ final class Refusals {
     }
   }
 
-  /// Notes whose positions would all be refused now. Returns whether some refusal is over, which an
+  /// Notes whose positions may not get here now. Returns whether that is over for some, which an
   /// entry should say at once, since devices get their time to report from then.
   synchronized boolean look(Set<String> barred) {
     unlogged.addAll(barred);

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,15 @@ public final class Scheduler {
   /// Senders may be kept from this shard, for this long from now.
   void onOutage(Duration lasts, long nowNanos) {
     waits.onOutage(lasts, nowNanos);
+  }
+
+  /// Takes the operators that are refused all positions. Returns them, with all others whose
+  /// devices may be trying in vain.
+  Set<String> withThoseKeptAway(Set<String> barred) {
+    waits.setBarred(barred);
+    Set<String> all = waits.triedInVain();
+    all.addAll(barred);
+    return all;
   }
 
   byte[] roster() {

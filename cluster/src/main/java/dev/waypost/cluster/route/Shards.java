@@ -41,6 +41,7 @@ import dev.waypost.cluster.shard.ShardMetrics;
 import dev.waypost.cluster.shard.ShardState;
 import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.model.Origin;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.SegmentFolder;
@@ -254,7 +255,11 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   /// Tells every shard what this node is holding up, if anything. Once called, it is expected
   /// several times a second.
   public void report(List<Holdup> holdups) {
-    owners.gossip().onRequestsSeen(holdups);
+    boolean knowLimits = owners.rules().has(Provision.OUR_DELAYS_CHANGE_NO_ALERT);
+    owners
+        .gossip()
+        .onRequestsSeen(
+            holdups.stream().filter(each -> knowLimits || !each.kind().isOfLimit()).toList());
   }
 
   /// Every shard's slots, in order. It gives the same list until they change.

@@ -12,8 +12,10 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +145,68 @@ class WaitClockTest {
     WaitTime refused = run(5_000, () -> {});
     assertThat(counted("flood", refused)).isEqualTo(2_000);
     assertThat(counted("quiet", refused)).isEqualTo(5_000);
+  }
+
+  @Test
+  void devicesTryInVainInAnOutageButNotInAHiccup() {
+    run(1_000, () -> send(HTTP, "a", 0));
+    nowMillis += 900;
+    assertThat(inVainWithin(3_000, () -> {})).isEmpty();
+    report(Kind.OUTAGE, EVERYONE, 0, 3_000);
+    assertThat(inVainWithin(3_000, () -> send(GATEWAY, "heard", 0))).containsExactly("a");
+    assertThat(inVainWithin(3_000, () -> {})).isEmpty();
+  }
+
+  @Test
+  void norWhileSavesAreSlowUnlessTheyHang() {
+    run(1_000, () -> send(HTTP, "a", 0));
+    for (long saveMillis : List.of(700, 2_900, 1_200, 4_000)) {
+      assertThat(inVainWithin(5_000, () -> report(Kind.LATE, "a", saveMillis, 101))).isEmpty();
+    }
+    long began = nowMillis;
+    assertThat(inVainWithin(20_000, () -> report(Kind.LATE, "a", nowMillis - began, 101)))
+        .containsExactly("a");
+    assertThat(inVainWithin(20_000, () -> report(Kind.LATE, "a", 20_000, 101))).isEmpty();
+  }
+
+  @Test
+  void aQueueBehindALimitStopsOnlyItsOperatorAndNotForEver() {
+    Runnable both = () -> List.of("a", "b").forEach(operator -> send(HTTP, operator, 0));
+    run(1_000, both);
+    report(Kind.LIMITED, "a", 1, 9_001);
+    WaitTime time = run(9_000, both);
+    assertThat(List.of(counted("a", time), counted("b", time))).containsExactly(0L, 9_000L);
+    report(Kind.LIMITED, "a", 0, 9_001);
+    assertThat(counted("a", run(9_000, both))).isEqualTo(9_000);
+    assertThat(clock.triedInVain()).containsExactly("a");
+  }
+
+  @Test
+  void norOneWhoseLimitOnlyTheEndOfItsWaitsMayLift() {
+    run(1_000, () -> send(HTTP, "a", 0));
+    clock.setBarred(Set.of("a"));
+    report(Kind.LIMITED, "a", 1, 9_001);
+    assertThat(counted("a", run(9_000, () -> {}))).isEqualTo(9_000);
+  }
+
+  @Test
+  void aLoneRefusedDeviceHidesNoSilenceOnceItsOperatorHasBeenHeard() {
+    run(1_000, () -> send(HTTP, "a", 0));
+    long began = nowMillis;
+    Runnable knock = () -> report(Kind.TURNED_AWAY, "a", nowMillis - began, 101);
+    assertThat(counted("a", run(30_000, knock))).isEqualTo(30_000);
+    assertThat(clock.triedInVain()).containsExactly("a");
+    send(HTTP, "a", 0);
+    assertThat(inVainWithin(60_000, knock)).isEmpty();
+  }
+
+  private Set<String> inVainWithin(long millis, Runnable eachStep) {
+    Set<String> operators = new HashSet<>();
+    for (long left = millis; left > 0; left -= 100) {
+      run(100, eachStep);
+      operators.addAll(clock.triedInVain());
+    }
+    return operators;
   }
 
   @Test

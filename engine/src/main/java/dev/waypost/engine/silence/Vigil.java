@@ -35,10 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Vigil {
   private static final int MOST_ZONES_LISTED = 1_000;
 
-  /// If waits have stood still for so long, the device may have tried to reach us in vain.
+  /// Where the log does not tell outages from delays, waits that stand for so long count as one.
   private static final long OUR_OUTAGE_MILLIS = Limits.SECOND;
 
-  /// What a device then gets to connect again, besides its usual interval.
+  /// What a device gets to connect again after an outage or a refusal, besides its usual interval.
   private static final long RECONNECT_MILLIS = 10 * Limits.SECOND;
 
   /// A clock that was set back is believed within so many.
@@ -163,7 +163,8 @@ public final class Vigil {
       pulse.reprieveEndsAt = liveUntil;
       return liveUntil;
     }
-    if (behindMillis(device) - pulse.behindMillis >= OUR_OUTAGE_MILLIS) {
+    if (!world.has(Provision.OUR_DELAYS_CHANGE_NO_ALERT)
+        && behindMillis(device) - pulse.behindMillis >= OUR_OUTAGE_MILLIS) {
       pulse.behindMillis = behindMillis(device);
       pulse.reprieveEndsAt = device.now() + reprieveMillis(device, limit);
       return pulse.reprieveEndsAt;
@@ -230,8 +231,8 @@ public final class Vigil {
     return pulse;
   }
 
-  /// While we keep backlog waiting, a live position may be behind it. While we refuse positions,
-  /// none can show that the device is alive.
+  /// While we keep backlog waiting, a live position may be behind it. While we are out or refuse
+  /// positions, none can show that the device is alive.
   private static long dueAt(Device device, Pulse pulse, long limit) {
     long refusedAt =
         Math.max(device.operator().clock.backlogRefusedAt, device.operator().clock.refusedAt);

@@ -14,7 +14,7 @@ public final class OperatorClock {
   /// When we last refused its backlog, by this clock.
   public long backlogRefusedAt = Limits.LONG_AGO;
 
-  /// When we last refused its positions for a limit or for its sinks, by this clock.
+  /// When its devices may last have tried in vain to reach us, by this clock.
   public long refusedAt = Limits.LONG_AGO;
 
   /// Its own in the present tick. That is no state.

@@ -36,6 +36,9 @@ public record Tick(
   /// A position that is older than this when it comes is backlog.
   public static final long BACKLOG_AGE_MILLIS = 30_000;
 
+  /// No sender gives up on a cluster that stops for less.
+  public static final long SHORTEST_OUTAGE_MILLIS = 2_000;
+
   /// A tick with no limit on its work.
   public Tick(
       long wallMillis,

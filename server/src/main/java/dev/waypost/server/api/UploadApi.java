@@ -90,7 +90,7 @@ public record UploadApi(
         rows.rows() == 1
             ? ONE_SAVED
             : ApiJson.write(new Answer(rows.rows(), List.of(), null, null));
-    return ingest.submit(caller, rows).thenApply(_ -> answer);
+    return ingest.submitWhole(caller, rows).thenApply(_ -> answer);
   }
 
   private CompletableFuture<Parsed> read(Call call) {

@@ -11,7 +11,6 @@ import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Grants the bytes of positions that a node may read, and so keeps every queue at the senders.
@@ -68,6 +68,7 @@ public final class Credit {
     private long grantedNanos;
     private boolean hadToWait;
     private boolean partlyUnseen;
+    private boolean hasQueue;
     private long gateway = Origin.ANONYMOUS;
     private long ageNanos;
     private Set<String> operators = Set.of();
@@ -106,6 +107,14 @@ public final class Credit {
     Grant partlyUnseen() {
       synchronized (Credit.this) {
         partlyUnseen = true;
+        return this;
+      }
+    }
+
+    /// Says that other devices' positions wait for as long as a limit refuses these.
+    public Grant withQueue() {
+      synchronized (Credit.this) {
+        hasQueue = true;
         return this;
       }
     }
@@ -167,13 +176,24 @@ public final class Credit {
       if (failure == null) {
         end(bytes, Duration.ZERO);
       } else if (Causes.unwrap(failure) instanceof Problem refusal && refusal.namesLimit()) {
-        cancel(); // The delay is the operator's own, and only waits that run on can end it.
+        limited(refusal.retryAfter());
       } else if (Causes.unwrap(failure) instanceof WaypostException refusal
           && refusal.status() == WaypostException.MISDIRECTED) {
         boolean late = held().compareTo(Holdup.PROMPT) > 0;
         end(0, late ? Holdup.BRIEF : Duration.ZERO);
       } else {
         refused();
+      }
+    }
+
+    private void limited(Duration retry) {
+      synchronized (Credit.this) {
+        if (state != State.ENDED) {
+          for (String operator : named()) {
+            limited.note(operator, senderOf(operator), hasQueue, retry, clock.getAsLong());
+          }
+        }
+        cancel();
       }
     }
 
@@ -216,10 +236,18 @@ public final class Credit {
       }
     }
 
+    private Set<String> named() {
+      return operators.isEmpty() ? Set.of(account.key.operator()) : operators;
+    }
+
+    private long senderOf(String operator) {
+      boolean unnamed = gateway == Origin.ANONYMOUS && operator.equals(Tick.EVERYONE);
+      return unnamed ? Origin.UNNAMED_GATEWAY : gateway;
+    }
+
     private void note(Trouble trouble) {
-      for (String operator : operators.isEmpty() ? Set.of(account.key.operator()) : operators) {
-        boolean unnamed = gateway == Origin.ANONYMOUS && operator.equals(Tick.EVERYONE);
-        long sender = unnamed ? Origin.UNNAMED_GATEWAY : gateway;
+      for (String operator : named()) {
+        long sender = senderOf(operator);
         account.troubles.merge(
             new Whose(operator, sender, account.key.backlog()), trouble, Trouble::and);
         if (partlyUnseen) {
@@ -320,6 +348,7 @@ public final class Credit {
   private final Window live = new Window();
   private final Window backlog = new Window();
   private final Map<FlowKey, Account> accounts = new LinkedHashMap<>();
+  private final LimitRefusals limited = new LimitRefusals();
   private long tickedNanos;
   private long grants;
 
@@ -406,23 +435,9 @@ public final class Credit {
     wanting.sort(
         Comparator.comparingLong(account -> account.waiting.getFirst().sinceNanos - nowNanos));
     wanting.forEach(account -> grantTo(account, nowNanos));
-    return holdups.size() <= Holdup.MOST_NAMED ? holdups : forEveryone(holdups);
-  }
-
-  private static List<Holdup> forEveryone(List<Holdup> holdups) {
-    Map<Kind, Holdup> worst = new EnumMap<>(Kind.class);
-    for (Holdup each : holdups) {
-      Holdup known = worst.getOrDefault(each.kind(), each);
-      long untilNanos = known.untilNanos() + Math.max(0, each.untilNanos() - known.untilNanos());
-      worst.put(
-          each.kind(),
-          new Holdup(
-              each.kind(),
-              Tick.EVERYONE,
-              Math.max(each.delayNanos(), known.delayNanos()),
-              untilNanos));
-    }
-    return List.copyOf(worst.values());
+    return Stream.of(holdups, limited.take(nowNanos))
+        .flatMap(some -> Holdup.fewer(some).stream())
+        .toList();
   }
 
   private static void review(Account account, long nowNanos) {

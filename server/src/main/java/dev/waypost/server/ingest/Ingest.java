@@ -55,6 +55,7 @@ public final class Ingest implements AutoCloseable {
   private record Line(FlowKey flow, long sender) {}
 
   private final SlowSaves slowSaves = new SlowSaves(System::nanoTime);
+  private final Aftermath aftermath = new Aftermath(System::nanoTime);
   private final ShardAccess shards;
   private final Budget budget;
   private final Credit credit;
@@ -95,10 +96,21 @@ public final class Ingest implements AutoCloseable {
   /// The same under a `sender` of its own, so that its delay can be told from that of others.
   public CompletableFuture<Void> submit(
       Caller caller, long sender, byte[] rows, int offset, int length) {
+    return submitInOrder(caller, sender, inOrder(rows, offset, length, false));
+  }
+
+  /// The same for a request whose sender can answer a refusal only by sending it all again.
+  public CompletableFuture<Void> submitWhole(Caller caller, PositionWriter rows) {
+    return submitInOrder(caller, senderOf(caller), inOrder(rows.array(), 0, rows.size(), true));
+  }
+
+  private Request inOrder(byte[] rows, int offset, int length, boolean isRetriedWhole) {
+    FlowKey flow = FlowKey.of(rows, offset, length, nowMillis());
+    return new Request(flow, rows, offset, length, Duration.ZERO, isRetriedWhole);
+  }
+
+  private CompletableFuture<Void> submitInOrder(Caller caller, long sender, Request request) {
     var one = new FlowKey(Objects.requireNonNullElse(caller.operator(), Tick.EVERYONE), false);
-    var request =
-        new Request(
-            FlowKey.of(rows, offset, length, nowMillis()), rows, offset, length, Duration.ZERO);
     return submit(caller, new Line(one, sender), request, () -> true);
   }
 
@@ -113,7 +125,7 @@ public final class Ingest implements AutoCloseable {
     return submit(
         call.caller(),
         new Line(flow, senderOf(call.caller())),
-        new Request(flow, rows.array(), 0, rows.size(), call.turn().handOver()),
+        new Request(flow, rows.array(), 0, rows.size(), call.turn().handOver(), true),
         () -> !call.request().response().closed());
   }
 
@@ -126,8 +138,19 @@ public final class Ingest implements AutoCloseable {
     return credit.take(flow, 0).after(age);
   }
 
-  /// `held` is how long we have kept it waiting so far.
-  private record Request(FlowKey flow, byte[] rows, int offset, int length, Duration held) {
+  public Aftermath aftermath() {
+    return aftermath;
+  }
+
+  /// @param held how long we have kept it waiting so far
+  /// @param isRetriedWhole whether its sender can answer a refusal only by sending it all again
+  private record Request(
+      FlowKey flow, byte[] rows, int offset, int length, Duration held, boolean isRetriedWhole) {
+    /// Whether it comes from a gateway that a refusal of some rows brings to a halt.
+    boolean hasQueue() {
+      return isRetriedWhole && new SeenDevices().add(cursor()).areSeveral();
+    }
+
     PositionCursor cursor() {
       var cursor = new PositionCursor();
       cursor.wrap(rows, offset, length);
@@ -143,6 +166,13 @@ public final class Ingest implements AutoCloseable {
     } catch (Problem refusal) {
       count(request).forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
+    }
+    if (aftermath.owesAny() && line.sender() == senderOf(caller)) {
+      Set<String> mixed = namedIn(request);
+      aftermath.onRows(
+          mixed.isEmpty() ? Set.of(request.flow().operator()) : mixed,
+          request.cursor(),
+          nowMillis());
     }
     return slowSaves.answer(
         line.flow().operator(),
@@ -176,9 +206,12 @@ public final class Ingest implements AutoCloseable {
   /// Counts a request as our delay. Live rows among its backlog count as live.
   private List<Credit.Grant> count(Request request) {
     FlowKey flow = request.flow();
-    Set<String> operators = flow.mixes(null) ? operatorsOf(request.cursor()) : Set.of();
+    Set<String> operators = namedIn(request);
     Credit.Grant whole =
         credit.take(flow, request.length()).naming(operators).after(request.held());
+    if (request.hasQueue()) {
+      whole.withQueue();
+    }
     if (!flow.backlog() || !FlowKey.anyIsLive(request.cursor(), nowMillis())) {
       return List.of(whole);
     }
@@ -186,8 +219,12 @@ public final class Ingest implements AutoCloseable {
     return List.of(whole, credit.take(live, 0).naming(operators).after(request.held()));
   }
 
-  /// None if they are too many to name.
-  private static Set<String> operatorsOf(PositionCursor row) {
+  /// The operators that it mixes, or none if they are too many to name.
+  private static Set<String> namedIn(Request request) {
+    if (!request.flow().mixes(null)) {
+      return Set.of();
+    }
+    PositionCursor row = request.cursor();
     Set<String> operators = new HashSet<>();
     var codes = new LongOpenHashSet();
     while (operators.size() <= MOST_NAMED && row.next()) {

@@ -8,6 +8,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.ingest.Ingest;
+import dev.waypost.server.ingest.SeenDevices;
 import dev.waypost.server.problem.Problem;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
@@ -84,6 +85,7 @@ final class MqttPublications {
   /// For the admin key: the operators of its rows so far, until they are too many to name.
   private final Set<String> carried = new HashSet<>();
 
+  private final SeenDevices devices = new SeenDevices();
   private Set<String> named = Set.of();
 
   /// Whether what comes next follows unsaved backlog.
@@ -266,6 +268,7 @@ final class MqttPublications {
           if (rows.rows() > 0) {
             behindBacklog = !FlowKey.anyIsLive(rows.cursor(), parts.ingest().nowMillis());
           }
+          devices.add(rows.cursor());
           if (caller.operator() == null) {
             noteOperators(rows.cursor());
           }
@@ -320,6 +323,9 @@ final class MqttPublications {
     limited = problem.namesLimit() || !problem.isTransient();
     if (limited) {
       read().forEach(MqttTurn::stopCounting);
+    }
+    if (problem.namesLimit() && devices.areSeveral()) {
+      saving.getFirst().onLimited(problem);
     }
     if (!problem.isTransient() || (limited && parts.room().isShort(caller))) {
       giveUp();

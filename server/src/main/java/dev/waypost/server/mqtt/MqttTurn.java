@@ -4,6 +4,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.ingest.Credit;
+import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +100,17 @@ final class MqttTurn {
     }
   }
 
-  /// Its rows wait for a limit of their operator's, which is not our delay.
+  /// Says that the connection is not read until a retry of these rows has been saved.
+  void onLimited(Problem refusal) {
+    parts
+        .ingest()
+        .holdUp(caller.operator(), flow.backlog(), Duration.ZERO)
+        .naming(operators)
+        .withQueue()
+        .answered(refusal);
+  }
+
+  /// Its rows wait for a limit of their operator's, and give up their credit.
   void stopCounting() {
     grants().forEach(Credit.Grant::cancel);
   }
