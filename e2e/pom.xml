@@ -86,6 +86,7 @@
           <systemPropertyVariables>
             <waypost.root>${project.basedir}/..</waypost.root>
             <waypost.jar>${project.parent.basedir}/cli/target/waypost.jar</waypost.jar>
+            <waypost.replicasMustAgree>true</waypost.replicasMustAgree>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -1,5 +1,6 @@
 package dev.waypost.fleet.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +11,7 @@ import dev.waypost.client.WaypostException;
 import dev.waypost.model.DurableFiles;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +30,9 @@ import java.util.Properties;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Node processes on this machine, with all their files under one folder:
@@ -42,6 +46,11 @@ public final class LocalCluster implements AutoCloseable {
   /// Node `i` serves HTTP on the first port plus `i` times this.
   public static final int PORT_STEP = 10;
 
+  /// The system property that makes [#close] fail if any replicas' digests have differed. The nodes
+  /// mend that by themselves, so a test would not notice.
+  private static final String REPLICAS_MUST_AGREE = "waypost.replicasMustAgree";
+
+  private static final Pattern DIVERGENCE = Pattern.compile("The replicas of \\S+ differ");
   private static final String SETTINGS = "cluster.properties";
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int BINARY_PORT_OFFSET = 1;
@@ -292,6 +301,22 @@ public final class LocalCluster implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+    if (Boolean.getBoolean(REPLICAS_MUST_AGREE)) {
+      nodes().forEach(LocalCluster::requireNoDivergence);
+    }
+  }
+
+  private static void requireNoDivergence(LocalNode node) {
+    try (Stream<String> log =
+        Files.exists(node.logFile()) ? Files.lines(node.logFile(), ISO_8859_1) : Stream.empty()) {
+      Optional<String> found = log.filter(DIVERGENCE.asPredicate()).findFirst();
+      if (found.isPresent()) {
+        throw new IllegalStateException(
+            "expected equal replicas, but " + node + " logged: " + found.get());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
