@@ -9,6 +9,7 @@ import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Checksums;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.HeapPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -164,7 +165,7 @@ final class IndexFile implements Closeable {
   private void verify() throws IOException {
     long end = channel.size() - Integer.BYTES;
     int length = end < 0 ? 0 : read(end, Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).getInt();
-    if (length <= 0 || length > Math.min(end, Runtime.getRuntime().maxMemory() / 4)) {
+    if (length <= 0 || length > Math.min(end, HeapPlan.HERE.heapBytes() / 4)) {
       throw new IOException("it is cut short");
     }
     byte[] trailer = new byte[length];

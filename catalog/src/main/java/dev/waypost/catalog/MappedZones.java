@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.waypost.geo.memory.Region;
 import dev.waypost.geo.zone.ZoneCodec;
+import dev.waypost.model.HeapPlan;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class MappedZones implements Region.Guard {
   private static final Logger LOG = LoggerFactory.getLogger(MappedZones.class);
   private static final Duration RETRY = Duration.ofSeconds(1);
-  private static final long MOST_COPIED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long MOST_COPIED_BYTES = HeapPlan.HERE.bytes(HeapPlan.Part.COPIED_ZONES);
 
   interface Mender {
     /// Mends the records that have bytes in this range.

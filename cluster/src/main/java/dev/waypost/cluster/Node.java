@@ -41,6 +41,7 @@ import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.cluster.upkeep.UnconfirmedHistory;
 import dev.waypost.cluster.usage.UsageWatch;
+import dev.waypost.model.HeapPlan;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -86,6 +87,7 @@ public final class Node implements AutoCloseable {
                 control(),
                 catalog,
                 shares.verdicts(),
+                HeapPlan.HERE,
                 registry()));
     feed =
         new Feed(
@@ -170,6 +172,7 @@ public final class Node implements AutoCloseable {
                     },
                 shards,
                 shards::isOverloaded,
+                usage::memoryRefusal,
                 () -> Unrescued.isAnyIn(foothold.stateFolder(), foothold.raft())));
   }
 

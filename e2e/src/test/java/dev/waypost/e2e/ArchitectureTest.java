@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.waypost.client.WaypostException;
+import dev.waypost.model.HeapPlan;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,16 @@ class ArchitectureTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(Instant.class, "now")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyThePlanDividesTheHeap() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(HeapPlan.class)
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
         .check(PRODUCT);
   }
 

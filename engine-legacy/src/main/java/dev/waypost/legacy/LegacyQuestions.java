@@ -171,12 +171,16 @@ final class LegacyQuestions implements EngineQuestions {
   }
 
   private static Usage usageOf(dev.waypost.legacy.frozen.state.Usage from) {
+    // That engine does not tell its bytes apart.
+    long waitingBytes = from.heldPositions() > 0 ? from.heapBytes() : 0;
     return new Usage(
         from.devices(),
         from.openPairs(),
         from.heldPositions(),
         from.openGaps(),
         0,
-        from.heapBytes());
+        from.heapBytes(),
+        waitingBytes,
+        waitingBytes);
   }
 }

@@ -322,7 +322,7 @@ class MeterTest {
     Story story = new Story(seed, seed % 2 == 0 ? Trouble.NONSENSE : Trouble.LATENESS);
     Random random = new Random(seed);
     Replica plain = new Replica(story, IndexOptions.DEFAULT);
-    Replica restless = new Replica(story, new IndexOptions(4_096, 1, 1));
+    Replica restless = new Replica(story, new IndexOptions(() -> 4_096, 1, 1));
     restless.spill = TIGHT;
     Map<Integer, List<Arrival>> bySecond =
         story.arrivals.stream().collect(groupingBy(Arrival::second));

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /// Seeded [Story] runs. For a long run, add `-Dseeds=5000`; to repeat one, `-Dseed=N -Dseeds=1`.
 class SimulationTest {
-  private static final IndexOptions TINY_CACHE = new IndexOptions(4_096, 1, 1);
+  private static final IndexOptions TINY_CACHE = new IndexOptions(() -> 4_096, 1, 1);
 
   /// Every second while things happen, then on past the hour that silent devices are awaited.
   private static final int[] SECONDS = IntStream.range(0, Story.SECONDS + 4_200).toArray();

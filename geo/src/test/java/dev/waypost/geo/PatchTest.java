@@ -73,7 +73,7 @@ class PatchTest {
     Random random = new Random(seed);
     Yard yard =
         new Yard(random, CORNERS[random.nextInt(3)], new int[] {1, 64, 512}[random.nextInt(3)]);
-    CatalogWriter writer = CatalogWriter.inMemory(new IndexOptions(Long.MAX_VALUE, 0, 10));
+    CatalogWriter writer = CatalogWriter.inMemory(new IndexOptions(() -> Long.MAX_VALUE, 0, 10));
     OperatorZones operator = writer.catalog().operator("acme");
     ZoneProbe probe = writer.catalog().newProbe();
     ZoneProbe exact = writer.catalog().newProbe();

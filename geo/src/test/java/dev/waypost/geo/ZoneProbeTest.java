@@ -38,9 +38,9 @@ class ZoneProbeTest {
   private static final List<IndexOptions> OPTIONS =
       List.of(
           IndexOptions.DEFAULT,
-          new IndexOptions(Long.MAX_VALUE, 0, 0),
-          new IndexOptions(Long.MAX_VALUE, 3, 1),
-          new IndexOptions(20_000, 0, 0));
+          new IndexOptions(() -> Long.MAX_VALUE, 0, 0),
+          new IndexOptions(() -> Long.MAX_VALUE, 3, 1),
+          new IndexOptions(() -> 20_000, 0, 0));
 
   static LongStream seeds() {
     return Seeds.fresh(24);

@@ -12,7 +12,8 @@ public final class ChunkArrays {
   public static final int BYTES = 2 << 20;
 
   private static final Queue<byte[]> IDLE =
-      new ArrayBlockingQueue<>(Math.clamp(Runtime.getRuntime().maxMemory() / 256 / BYTES, 1, 8));
+      new ArrayBlockingQueue<>(
+          Math.clamp(HeapPlan.HERE.bytes(HeapPlan.Part.IDLE_CHUNKS) / BYTES, 1, 8));
 
   private ChunkArrays() {}
 

@@ -5,6 +5,7 @@ import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.geo.shape.Bounds;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
@@ -171,7 +172,8 @@ public final class Rejudging implements AutoCloseable {
       judge(waiting.removeFirst());
     } else if (tracks.nextSlot(slot + 1) < slots.to()) {
       slot = tracks.nextSlot(slot + 1);
-      if (tracks.sizeBytes(slot) > Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 16)) {
+      if (tracks.sizeBytes(slot)
+          > Math.min(1 << 30, HeapPlan.HERE.bytes(HeapPlan.Part.REJUDGED_TRACKS))) {
         throw new IOException("it needs too much memory; choose a shorter period");
       }
       waiting.addAll(tracks.tracksAt(slot));

@@ -14,6 +14,7 @@ import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.rescue.LostErasures;
 import dev.waypost.cluster.upkeep.Upkeep;
 import dev.waypost.formats.zone.GeoJson;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.server.api.ActivityApi;
 import dev.waypost.server.api.AlertsApi;
 import dev.waypost.server.api.BackupAgeApi;
@@ -93,7 +94,7 @@ public final class Server implements AutoCloseable {
   private final Parsers parsers = new Parsers();
   private final Credit credit =
       new Credit(
-          Math.max(MIN_CREDIT_BYTES, Runtime.getRuntime().maxMemory() / 16), System::nanoTime);
+          Math.max(MIN_CREDIT_BYTES, HeapPlan.HERE.bytes(HeapPlan.Part.CREDIT)), System::nanoTime);
   private final LoopWatch loops = new LoopWatch(System::nanoTime);
   private final Spacing spacing = new Spacing();
   private final Chore ticking;

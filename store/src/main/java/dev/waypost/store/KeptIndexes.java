@@ -2,6 +2,7 @@ package dev.waypost.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.waypost.model.HeapPlan;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class KeptIndexes {
 
   private static final Cache<Key, long[]> KEPT =
       Caffeine.newBuilder()
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 256)
+          .maximumWeight(HeapPlan.HERE.bytes(HeapPlan.Part.SEGMENT_INDEXES))
           .<Key, long[]>weigher((_, words) -> ENTRY_BYTES + Long.BYTES * words.length)
           .executor(Runnable::run)
           .build();

@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.HeapPlan;
 import java.util.Arrays;
 
 /// Records of words, in blocks that never move. An address is a block's number and an offset in it.
@@ -13,7 +14,7 @@ final class WordLog {
 
   /// Just under a region of the heap, as G1 sizes them. It never copies an array that large.
   private static final int LARGE_BLOCK_WORDS =
-      Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 1024 - 1), 4 << 20, 32 << 20)
+      Math.clamp(Long.highestOneBit(HeapPlan.HERE.heapBytes() / 1024 - 1), 4 << 20, 32 << 20)
               / Long.BYTES
           - 8;
 

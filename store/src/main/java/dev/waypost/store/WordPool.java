@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.HeapPlan;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class WordPool {
   /// Smaller arrays are not worth keeping.
   private static final int LEAST_WORDS = 1 << 15;
-
-  private static final long MOST_WORDS = Runtime.getRuntime().maxMemory() / 16 / Long.BYTES;
 
   private record Spare(int length, SoftReference<long[]> words) {}
 
@@ -46,7 +45,8 @@ final class WordPool {
   static synchronized void give(long[] words) {
     if (words.length >= LEAST_WORDS) {
       SPARE.addLast(new Spare(words.length, new SoftReference<>(words)));
-      for (spareWords += words.length; spareWords > MOST_WORDS; ) {
+      long mostWords = HeapPlan.HERE.bytes(HeapPlan.Part.IDLE_WORDS) / Long.BYTES;
+      for (spareWords += words.length; spareWords > mostWords; ) {
         spareWords -= SPARE.removeFirst().length;
       }
     }

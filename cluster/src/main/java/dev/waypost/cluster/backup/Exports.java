@@ -93,7 +93,13 @@ public final class Exports implements AutoCloseable {
     this.peers = peers;
     DurableFiles.deleteTree(folder);
     scatter = new Scatter(shards, TIMEOUT);
-    scatter.serve(TAKE, (shard, _) -> takeHere(shard));
+    scatter.serve(
+        TAKE,
+        (shard, _) -> {
+          try (var _ = shards.roomToCapture(shard)) {
+            return takeHere(shard);
+          }
+        });
     peers.register(RELEASE, this::releaseHere);
     peers.register(LOSS, this::lossHere);
     peers.register(

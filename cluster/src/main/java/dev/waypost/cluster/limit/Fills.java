@@ -11,9 +11,6 @@ public final class Fills {
   /// taken, since they are what closes episodes.
   private static final int MOST_PAIRS_OVER = 2;
 
-  /// The [MemoryBudget#fill] of an operator that alone has nine tenths of the budget.
-  private static final double OVERFULL_MEMORY = 2.25;
-
   private Fills() {}
 
   /// What an engine counts, by the limit that it counts against.
@@ -41,27 +38,21 @@ public final class Fills {
       if (used >= value && (used > 0 || limit == Limit.DEVICES)) {
         boolean onlyNew =
             limit == Limit.DEVICES || (limit == Limit.OPEN_PAIRS && used / MOST_PAIRS_OVER < value);
-        verdict = verdict.or(refusing(onlyNew, limit.key(), limit.reachedBy(operator, value)));
+        Action action = onlyNew ? Action.REFUSE_NEW_DEVICES : Action.REFUSE_POSITIONS;
+        verdict = verdict.or(refusing(action, limit.key(), limit.reachedBy(operator, value)));
       }
     }
     return verdict;
   }
 
-  /// @param fill see [MemoryBudget#fill]
-  public static LimitVerdict ofMemory(String operator, double fill) {
-    return fill < 1
-        ? LimitVerdict.GO_ON
-        : refusing(
-            fill < OVERFULL_MEMORY,
-            MemoryBudget.KEY,
-            MemoryBudget.refusal(operator, MemoryBudget.Use.DEVICES));
+  /// For an operator that holds its share. See [MemoryRules].
+  public static LimitVerdict ofMemory(String operator, Action action) {
+    return refusing(
+        action, MemoryBudget.KEY, MemoryBudget.refusal(operator, MemoryBudget.Use.DEVICES));
   }
 
-  private static LimitVerdict refusing(boolean onlyNew, String limit, String reason) {
-    return onlyNew
-        ? new LimitVerdict(
-            Action.REFUSE_NEW_DEVICES, limit, reason + ", so new devices are refused")
-        : new LimitVerdict(
-            Action.REFUSE_POSITIONS, limit, reason + ", so its positions are refused");
+  static LimitVerdict refusing(Action action, String limit, String reason) {
+    String what = action == Action.REFUSE_NEW_DEVICES ? "new devices" : "its positions";
+    return new LimitVerdict(action, limit, reason + ", so " + what + " are refused");
   }
 }

@@ -92,7 +92,9 @@ public final class JobMemory {
   private void reserve(String operator, Need need, CompletableFuture<?> until) {
     long bytes = need.bytes();
     if (!memory.tryReserve(operator, Use.NEW_DEVICES, bytes)) {
-      throw new NoRoomException(new Verdicts.Refusal(Fills.ofMemory(operator, 1), need.rows));
+      throw new NoRoomException(
+          new Verdicts.Refusal(
+              Fills.ofMemory(operator, LimitVerdict.Action.REFUSE_NEW_DEVICES), need.rows));
     }
     var _ = until.thenRun(() -> memory.release(operator, Use.NEW_DEVICES, bytes));
   }

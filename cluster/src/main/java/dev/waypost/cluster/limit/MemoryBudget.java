@@ -1,5 +1,6 @@
 package dev.waypost.cluster.limit;
 
+import dev.waypost.model.HeapPlan;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import java.util.Map;
 /// Part of it is for what passes, such as requests, and part for what stays, such as devices. So a
 /// node that is full of devices still takes their positions. In each part an operator may hold only
 /// a multiple of what is still spare: the largest holder is refused first, and a small one always
-/// finds room. What neither part covers is left to the collector and to what has a fixed size.
+/// finds room. The [HeapPlan] has the sizes, and what neither part covers.
 public final class MemoryBudget {
   /// The budget's name in refusals and metrics, beside those of the [Limit]s.
   public static final String KEY = "memory";
@@ -21,16 +22,8 @@ public final class MemoryBudget {
   /// Stands for the admin key when it acts for no one operator, and for the node itself.
   public static final String NO_OPERATOR = "";
 
-  /// Room for the largest request with the rows made from it, twice over.
-  private static final long MIN_PASSING_BYTES = 256L << 20;
-
-  private static final long MAX_PASSING_BYTES = 1L << 30;
-
-  /// What neither part covers, unless that is under a quarter or over two fifths of the heap.
-  private static final long LEFT_BYTES = 1_600L << 20;
-
   /// One operator alone can fill four fifths of the part that stays.
-  private static final int STAYING_MULTIPLE = 4;
+  static final int STAYING_MULTIPLE = 4;
 
   /// What memory is held for.
   public enum Use {
@@ -63,9 +56,9 @@ public final class MemoryBudget {
   private final Map<String, long[]> byOperator = new HashMap<>();
 
   public MemoryBudget(long heapBytes) {
-    passingBytes = Math.clamp(heapBytes / 5, MIN_PASSING_BYTES, MAX_PASSING_BYTES);
-    long leftBytes = Math.clamp(LEFT_BYTES, heapBytes / 4, heapBytes - heapBytes / 5 * 3);
-    stayingBytes = Math.max(heapBytes / 5, heapBytes - leftBytes - passingBytes);
+    var plan = new HeapPlan(heapBytes);
+    passingBytes = plan.passingBytes();
+    stayingBytes = plan.stayingBytes();
   }
 
   /// Takes bytes for an operator, or throws [LimitException].
@@ -132,11 +125,11 @@ public final class MemoryBudget {
     return (staying ? stayingBytes : passingBytes) - sum(total, staying);
   }
 
-  /// What an operator holds of the memory that stays, over what it may hold. From 1 on, it is to
-  /// get no more.
-  public synchronized double fill(String operator) {
-    long spare = Math.max(spareBytes(Use.DEVICES), stayingBytes / 1_000);
-    return (double) held(operator, true) / (STAYING_MULTIPLE * spare);
+  /// What each operator holds of the memory that stays.
+  public synchronized Map<String, Long> stayingByOperator() {
+    Map<String, Long> bytes = new HashMap<>();
+    byOperator.forEach((name, own) -> bytes.put(name, sum(own, true)));
+    return bytes;
   }
 
   /// The words that refuse an operator memory.

@@ -5,6 +5,7 @@ import dev.waypost.cluster.control.Table;
 import dev.waypost.model.MalformedException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public record OperatorLimits(Control control) {
   /// The limits that an administrator has set for an operator, by [Limit#key].
   public Map<String, Long> set(String operator) {
     return control.view().get(TABLE, operator).map(Settings::values).orElse(Map.of());
+  }
+
+  /// The operators for which any limit is set.
+  public Set<String> limited() {
+    return control.view().list(TABLE).keySet();
   }
 
   /// Throws [LimitException] if an operator may not have this much.

@@ -2,6 +2,7 @@ package dev.waypost.cluster.limit;
 
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.doubt.DoubtedErasures;
+import dev.waypost.model.HeapPlan;
 
 /// All that shares one node out among its operators.
 public record Shares(
@@ -14,7 +15,7 @@ public record Shares(
   public static Shares of(Control control) {
     Runtime runtime = Runtime.getRuntime();
     var limits = new OperatorLimits(control);
-    var memory = new MemoryBudget(runtime.maxMemory());
+    var memory = new MemoryBudget(HeapPlan.HERE.heapBytes());
     var turns = new ReadTurns(runtime.availableProcessors());
     return new Shares(
         limits,

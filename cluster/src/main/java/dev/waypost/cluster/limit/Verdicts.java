@@ -1,6 +1,7 @@
 package dev.waypost.cluster.limit;
 
 import dev.waypost.engine.ShardEngine;
+import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.PositionCursor;
 import java.util.BitSet;
@@ -32,7 +33,7 @@ public final class Verdicts {
     return jobs;
   }
 
-  /// Replaces the verdicts. Operators that are left out go on.
+  /// Replaces the verdicts. One under [Tick#EVERYONE] is on all operators.
   public void set(Map<String, LimitVerdict> verdicts) {
     byOperator = Map.copyOf(verdicts);
   }
@@ -72,6 +73,16 @@ public final class Verdicts {
     return byOperator;
   }
 
+  public LimitVerdict on(String operator) {
+    return on(operator, byOperator);
+  }
+
+  private static LimitVerdict on(String operator, Map<String, LimitVerdict> verdicts) {
+    return verdicts
+        .getOrDefault(operator, LimitVerdict.GO_ON)
+        .or(verdicts.getOrDefault(Tick.EVERYONE, LimitVerdict.GO_ON));
+  }
+
   /// Whether an operator's batches are to be left waiting, because the shard has yet to judge those
   /// that it has saved.
   public boolean isSlowed(String operator, ShardEngine engine) {
@@ -92,7 +103,7 @@ public final class Verdicts {
     int previous = -1;
     for (PositionCursor row = PositionCursor.over(rows); row.next(); previous = row.offset()) {
       if (previous < 0 || !DeviceKey.sameOperator(rows, previous, row.offset())) {
-        verdict = verdicts.getOrDefault(row.operator(), LimitVerdict.GO_ON);
+        verdict = on(row.operator(), verdicts);
       }
       if (verdict.action() == LimitVerdict.Action.REFUSE_POSITIONS
           || (verdict.action() == LimitVerdict.Action.REFUSE_NEW_DEVICES

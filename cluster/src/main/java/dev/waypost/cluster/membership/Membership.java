@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// This node's part in keeping the cluster in shape. None of it is on the path of a position.
 public final class Membership implements AutoCloseable {
@@ -42,6 +44,7 @@ public final class Membership implements AutoCloseable {
 
   /// @param kinds gives the keeper of a group's replicas, by the group's name
   /// @param overloaded whether more is offered to this node's shards than they can take
+  /// @param memoryRefusal what this node's memory makes it refuse, if anything
   /// @param rescuing whether this node may have the only copy of something that it has yet to save
   ///   again
   public Membership(
@@ -49,6 +52,7 @@ public final class Membership implements AutoCloseable {
       Function<String, ReplicaKind> kinds,
       Splitter splitter,
       BooleanSupplier overloaded,
+      Supplier<@Nullable String> memoryRefusal,
       BooleanSupplier rescuing)
       throws IOException {
     this.foothold = foothold;
@@ -67,6 +71,7 @@ public final class Membership implements AutoCloseable {
             config.listen(),
             foothold.stateFolder(),
             overloaded,
+            memoryRefusal,
             rescuing,
             foothold.witnesses()::awaited,
             foothold.doubts(),

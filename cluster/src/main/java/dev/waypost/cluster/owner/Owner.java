@@ -28,6 +28,7 @@ import dev.waypost.cluster.shard.Surroundings;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.Origin;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.Rules;
@@ -56,8 +57,8 @@ public final class Owner implements Ownership {
 
   private static final Logger LOG = LoggerFactory.getLogger(Owner.class);
 
-  /// As much as two nodes could have credit for.
-  private static final long QUEUE_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+  private static final long QUEUE_BYTES =
+      Math.max(64 << 20, HeapPlan.HERE.bytes(HeapPlan.Part.OWNERS_QUEUE));
 
   /// Must exceed `Pieces.PIECE_BYTES`.
   private static final int MAX_ORDER_BYTES = 256 << 10;

@@ -326,6 +326,7 @@ final class ApplyLoop {
     long index = indexOf(state) + 1;
     boolean behind = index <= committedIndex;
     byte[] reply = behind ? apply(readEntry(index)) : NO_REPLY;
+    machine.onStep();
     for (Map.Entry<Long, CompletableFuture<byte[]>> first = waiting.firstEntry();
         first != null && first.getKey() <= indexOf(state);
         first = waiting.firstEntry()) {

@@ -122,6 +122,9 @@ public interface Machine {
     return true;
   }
 
+  /// Follows each entry, and comes now and then without one, while the state is loaded.
+  default void onStep() {}
+
   /// Holds up [#apply], so it must be quick.
   Capture capture() throws IOException;
 

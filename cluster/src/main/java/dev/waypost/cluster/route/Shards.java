@@ -9,6 +9,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.ReplicaKind;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.doubt.FirstClusters;
+import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.cluster.membership.report.CpuLoad;
 import dev.waypost.cluster.membership.report.Splitter;
@@ -28,6 +29,7 @@ import dev.waypost.cluster.shard.Cores;
 import dev.waypost.cluster.shard.Crew;
 import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.DroppedRows;
+import dev.waypost.cluster.shard.EngineRoom;
 import dev.waypost.cluster.shard.Inheritance;
 import dev.waypost.cluster.shard.Lineage;
 import dev.waypost.cluster.shard.MissedSplits;
@@ -40,6 +42,7 @@ import dev.waypost.cluster.shard.ShardMachine;
 import dev.waypost.cluster.shard.ShardMetrics;
 import dev.waypost.cluster.shard.ShardState;
 import dev.waypost.cluster.shard.Surroundings;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
@@ -132,6 +135,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       Control control,
       CatalogSource catalog,
       Verdicts verdicts,
+      HeapPlan heap,
       MeterRegistry registry) {
     this.raft = raft;
     self = peers.self().id();
@@ -146,11 +150,13 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
             catalog,
             new SegmentTransfer(peers, control, this::segmentFolder),
             buckets.newReads(),
-            new RoleOrders(peers, control, machines, cores, System.nanoTime()),
+            new RoleOrders(peers, control, machines, cores, heap, System.nanoTime()),
             disk,
             owners,
             new ShardMetrics(registry, raft, disk, this::local),
             cores,
+            heap,
+            new OperatorLimits(control)::limited,
             helping,
             () -> later(notifying, this::onChange),
             (group, slices) -> later(opening, () -> open(group, slices)));
@@ -195,7 +201,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
                 rehearsal.act(
                     node.catalog().zones(),
                     System.currentTimeMillis(),
-                    node.cores()::isColdAndIdle)));
+                    () -> node.cores().isColdAndIdle() && !node.heap().isAt(HeapPlan.Mark.EASY))));
     housekeeping.add(new Chore("ask after delays", HOUSEKEEPING, owners.gossip()::look));
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();
@@ -220,6 +226,16 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     return takesPositions()
         ? relay.append(slots, stream, batch, origin, rows)
         : failedFuture(FirstClusters.refusal());
+  }
+
+  public HeapPlan heap() {
+    return node.heap();
+  }
+
+  /// Waits until the node has memory to capture one of its replicas.
+  public EngineRoom.Lease roomToCapture(Shard shard) {
+    long bytes = EngineRoom.captureBytes(shard.footprint().bytes());
+    return node.roles().room().awaitCopy(bytes, Thread.currentThread()::isInterrupted);
   }
 
   public Cadence cadence() {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.PositionBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -8,7 +9,7 @@ import java.util.Deque;
 /// once, however many shards it has. The last one back goes out first, as it may still be in the
 /// processor's cache. Thread-safe.
 final class BatchPool {
-  static final BatchPool SHARED = new BatchPool(Runtime.getRuntime().maxMemory() / 64);
+  static final BatchPool SHARED = new BatchPool(HeapPlan.HERE.bytes(HeapPlan.Part.IDLE_BATCHES));
 
   private final Deque<PositionBatch> idle = new ArrayDeque<>();
   private long roomBytes;

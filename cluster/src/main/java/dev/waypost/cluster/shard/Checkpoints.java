@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.raft.PageCache;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,9 +29,6 @@ public final class Checkpoints {
 
   private static final long LEAST_POSITIONS = 1_000_000;
   private static final long MOST_POSITIONS = 6_400_000;
-
-  /// The unfinished segments of a node's shards share one part of its heap in this many.
-  private static final int HEAP_PARTS = 5;
 
   private static final long POSITION_BYTES = 40;
 
@@ -68,8 +66,9 @@ public final class Checkpoints {
   /// How many positions a shard may have on the heap before they go into a segment.
   ///
   /// @param judges the node's replicas that hold any. A keeper holds none, but one may begin to
-  static long roomForPositions(long heapBytes, int judges) {
-    return Math.max(FEWEST_POSITIONS, heapBytes / HEAP_PARTS / (judges + 1) / POSITION_BYTES);
+  static long roomForPositions(HeapPlan heap, int judges) {
+    return Math.max(
+        FEWEST_POSITIONS, heap.bytes(HeapPlan.Part.OPEN_SEGMENTS) / (judges + 1) / POSITION_BYTES);
   }
 
   /// @param room see [#roomForPositions]

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.model.HeapPlan;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -26,9 +27,6 @@ final class FileSpill implements Spill {
   // Each slice has a few of these, so their files begin small.
   private static final int FIRST_FILE_BYTES = 256 << 10;
   private static final int FILE_BYTES = 4 << 20;
-
-  /// The engines on a node keep their large episodes in one part of the heap in this many.
-  private static final int HEAP_PARTS = 6;
 
   private final Path folder;
   private final DiskSpace disk;
@@ -61,12 +59,12 @@ final class FileSpill implements Spill {
 
   @Override
   public long heapBytesForEpisodes() {
-    return Runtime.getRuntime().maxMemory() / HEAP_PARTS / Math.max(1, groupsHere.getAsInt());
+    return HeapPlan.HERE.bytes(HeapPlan.Part.LARGE_EPISODES) / Math.max(1, groupsHere.getAsInt());
   }
 
   @Override
   public long heapBytesForPasts() {
-    return heapBytesForEpisodes() / 2;
+    return HeapPlan.HERE.bytes(HeapPlan.Part.LONG_PASTS) / Math.max(1, groupsHere.getAsInt());
   }
 
   @Override

@@ -7,10 +7,6 @@ import java.util.Optional;
 
 /// The [Finding]s of a shard's newest entries, with none missing. Safe for any thread.
 final class Findings {
-  /// Those of a node's shards share one part of its heap in this many. That is several times what
-  /// the alerts of a round take. A shard with more has no save until its next checkpoint.
-  private static final int HEAP_PARTS = 20;
-
   private final Deque<Finding> all = new ArrayDeque<>();
   private long bytes;
 
@@ -19,10 +15,11 @@ final class Findings {
     bytes += next.heapBytes();
   }
 
-  /// Keeps only those after a checkpoint, and only if they have room.
-  synchronized void trim(long checkpointStamp, long heapBytes, int groupsHere) {
+  /// Keeps only those after a checkpoint, and only if they have room. A shard with more has no save
+  /// until its next checkpoint.
+  synchronized void trim(long checkpointStamp, long roomBytes) {
     dropThrough(checkpointStamp);
-    if (bytes > heapBytes / HEAP_PARTS / Math.max(1, groupsHere)) {
+    if (bytes > roomBytes) {
       breakOff();
     }
   }

@@ -304,7 +304,10 @@ public final class Followers {
                 takeover.loadsQuickly(report) ? 0 : Admission.LIGHT_CORE_SHARE);
         node.roles()
             .send(
-                present.get(i).voter().node(), shard.group(), new Admission.Order(role, coreShare));
+                present.get(i).voter().node(),
+                shard.group(),
+                new Admission.Order(role, coreShare),
+                shard.footprint().bytes());
       }
     }
   }

@@ -41,6 +41,7 @@ public final class Shard {
   private final Lock changeLock = new ReentrantLock();
   private final Condition changed = changeLock.newCondition();
   private volatile @Nullable Ownership owner;
+  private volatile Footprint footprint = Footprint.NONE;
 
   Shard(String group, ShardState state) {
     this.group = group;
@@ -99,6 +100,15 @@ public final class Shard {
   /// How many it had after the last entry that this replica judged.
   public long devices() {
     return state.devices();
+  }
+
+  /// What its engine held a moment ago. It takes no lock.
+  public Footprint footprint() {
+    return footprint;
+  }
+
+  void setFootprint(Footprint footprint) {
+    this.footprint = footprint;
   }
 
   public ShardHistory history() {

@@ -8,6 +8,7 @@ import dev.waypost.cluster.raft.Machine;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Candidate;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ShardHistory;
@@ -34,6 +35,8 @@ public final class ShardMachine implements Machine {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final byte[] PASSED_OVER = {0};
   private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(1);
+
+  private static final Duration BETWEEN_FOOTPRINTS = Duration.ofMillis(200);
 
   /// An owner has so many on their way even when calm.
   private static final int BEHIND_ENTRIES = 2;
@@ -72,6 +75,8 @@ public final class ShardMachine implements Machine {
   private volatile @Nullable Shard shard;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile boolean judges;
+  private volatile boolean isLoading;
+  private long weighedNanos;
   private volatile long writtenStamp;
   private volatile @Nullable Awaited awaited;
 
@@ -236,6 +241,7 @@ public final class ShardMachine implements Machine {
     Preamble.skip(checkpoint);
     checkpoints.startOver();
     loadEngine(running().state(), checkpoint);
+    weigh();
   }
 
   @Override
@@ -249,6 +255,7 @@ public final class ShardMachine implements Machine {
     }
     loadEngine(state, in);
     shard = new Shard(name, state);
+    weigh();
     node.onChange().run();
     node.metrics().resumed.increment();
   }
@@ -257,12 +264,38 @@ public final class ShardMachine implements Machine {
     Inheritance slices = inheritance;
     inheritance = null;
     if (slices == null || !state.inherit(slices)) {
+      node.roles()
+          .room()
+          .awaitErrand(
+              node.roles().expectedBytes(running()),
+              () -> judges || role() != Cores.Role.FOLLOWER || stopping.isDone(),
+              () -> isLoading = true);
       try (var _ = node.cores().turnToLoad(this::role)) {
         state.loadEngine(in);
+      } finally {
+        isLoading = false;
       }
     }
     saves.startOver();
     gauges.onLoaded(state);
+  }
+
+  @Override
+  public void onStep() {
+    if (shard != null && System.nanoTime() - weighedNanos >= BETWEEN_FOOTPRINTS.toNanos()) {
+      weigh();
+    }
+  }
+
+  private void weigh() {
+    Shard current = running();
+    current.setFootprint(Footprint.of(current.state(), node.limited().get()));
+    weighedNanos = System.nanoTime();
+  }
+
+  /// Whether it holds an engine or is about to, though nobody may have asked it to judge.
+  boolean takesRoom() {
+    return judges || isLoading || progress().stamp() >= 0 || role() != Cores.Role.FOLLOWER;
   }
 
   @Override
@@ -272,6 +305,7 @@ public final class ShardMachine implements Machine {
             && saves.isDue(current.state().devices())
             && !checkpoints.isNear()
             && hasRoom()
+            && node.roles().room().fits(EngineRoom.captureBytes(current.footprint().bytes()))
         ? saves.capture(current.state(), checkpoints.savedStamp())
         : Optional.empty();
   }
@@ -346,6 +380,35 @@ public final class ShardMachine implements Machine {
       }
     }
 
+    try (var _ = roomFor(entry, current)) {
+      judge(index, entry, rows, length);
+    }
+    Ownership owner = current.owner();
+    if (owner != null) {
+      owner.onApplied(progress());
+      current.onChange();
+    }
+    return APPLIED;
+  }
+
+  /// A compaction copies the engine, and a split captures it and halves its slices.
+  private EngineRoom.Lease roomFor(Entry entry, Shard current) throws IOException {
+    long bytes = current.footprint().bytes();
+    boolean isMoved = current.state().isMovedBy(entry);
+    return isMoved || splitIn(entry) != null
+        ? node.roles().room().awaitCopy(isMoved ? bytes : bytes / 2, stopping::isDone)
+        : EngineRoom.Lease.NONE;
+  }
+
+  private static Command.@Nullable Split splitIn(Entry entry) {
+    return !entry.commands().isEmpty() && entry.commands().getLast() instanceof Command.Split split
+        ? split
+        : null;
+  }
+
+  private void judge(long index, Entry entry, PositionBatch rows, int length) throws IOException {
+    Shard current = running();
+    ShardState state = current.state();
     long startNanos;
     boolean needsCheckpoint;
     synchronized (state) {
@@ -359,33 +422,31 @@ public final class ShardMachine implements Machine {
       long tookNanos = System.nanoTime() - startNanos;
       crowding.onApplied(tookNanos);
       long workNanos = tookNanos + helpers.takeLentNanos();
-      if (!entry.commands().isEmpty()
-          && entry.commands().getLast() instanceof Command.Split split) {
+      Command.Split split = splitIn(entry);
+      if (split != null) {
         group().sendHeartbeats(); // The new shard waits for a follower to hear of this commit.
         Splitting.carryOut(split, current, judges, node);
         gauges.count(state, false);
+        weigh();
         checkpoints.onSplit(state.ledger().stamp());
         node.onChange().run();
       }
       gauges.onApplied(state, length, tookNanos, workNanos);
       node.cores().speed().onApplied(workNanos, length);
-      long heapBytes = Runtime.getRuntime().maxMemory();
       int groups = node.raft().groups().size();
-      long room = Checkpoints.roomForPositions(heapBytes, node.roles().judges());
+      long room = Checkpoints.roomForPositions(node.heap(), node.roles().judges());
       checkpoints.onApplied(state, needsCheckpoint, workNanos, room);
-      state.findings().trim(checkpoints.savedStamp(), heapBytes, groups);
+      state
+          .findings()
+          .trim(
+              checkpoints.savedStamp(),
+              node.heap().bytes(HeapPlan.Part.FINDINGS) / Math.max(1, groups));
       checkpoints.onOrdered(entry, state.ledger().stamp());
       saves.onApplied(rows.size(), workNanos);
       if (needsCheckpoint && !entry.rules().isBeforeV4() && standsBy()) {
         ending.keep(index, state);
       }
     }
-    Ownership owner = current.owner();
-    if (owner != null) {
-      owner.onApplied(progress());
-      current.onChange();
-    }
-    return APPLIED;
   }
 
   @Override
@@ -503,7 +564,7 @@ public final class ShardMachine implements Machine {
     return judges && role() == Cores.Role.FOLLOWER;
   }
 
-  private Cores.Role role() {
+  Cores.Role role() {
     Shard current = shard;
     if (current != null && current.isOwner()) {
       return Cores.Role.OWNER;

@@ -182,11 +182,7 @@ public final class ShardState {
     if (ledger.isEmpty()) {
       judging.found(generations.zonesAt(entry.catalogVersion()), entry.rules());
     }
-    ZoneCatalog wanted =
-        entry.catalogVersion() > zones().version()
-            ? generations.zonesAt(entry.catalogVersion())
-            : zones();
-    while (generation() < wanted.horizon().generation()) {
+    for (int wanted = generationFor(entry); generation() < wanted; ) {
       moveOn(stamp++, (CurrentEngine) judging.under(entry.rules(), ledger.slots()));
     }
     ShardEngine engine = judging.under(entry.rules(), ledger.slots());
@@ -218,6 +214,17 @@ public final class ShardState {
   private static boolean isAlwaysAudited(Entry entry) {
     return entry.rules().has(Provision.THE_LOG_ALONE_DECIDES)
         && entry.commands().stream().anyMatch(Command.Retain.class::isInstance);
+  }
+
+  /// Whether an entry takes the engine to a later generation of the catalog, which copies it.
+  boolean isMovedBy(Entry entry) throws IOException {
+    return !ledger.isEmpty() && generation() < generationFor(entry);
+  }
+
+  private int generationFor(Entry entry) throws IOException {
+    return entry.catalogVersion() > zones().version()
+        ? generations.zonesAt(entry.catalogVersion()).horizon().generation()
+        : generation();
   }
 
   private int generation() {

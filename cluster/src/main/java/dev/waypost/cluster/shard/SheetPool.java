@@ -1,6 +1,7 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.engine.storage.Spill;
+import dev.waypost.model.HeapPlan;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,8 +10,6 @@ import java.util.Deque;
 /// if the heap is short. Safe for any thread.
 final class SheetPool {
   static final SheetPool SHARED = new SheetPool();
-
-  private static final long MOST = Runtime.getRuntime().maxMemory() / 32 / Spill.SHEET_BYTES;
 
   private SoftReference<Deque<byte[]>> kept = new SoftReference<>(null);
 
@@ -24,8 +23,9 @@ final class SheetPool {
 
   synchronized void giveBack(byte[] sheet) {
     Deque<byte[]> idle = idle();
-    if (idle.size() < MOST) {
-      idle.push(sheet);
+    idle.push(sheet);
+    while (idle.size() > HeapPlan.HERE.bytes(HeapPlan.Part.IDLE_SHEETS) / Spill.SHEET_BYTES) {
+      idle.pop();
     }
   }
 

@@ -1,10 +1,8 @@
 package dev.waypost.cluster.usage;
 
-import dev.waypost.cluster.limit.MemoryBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +34,10 @@ final class FillGauges {
         .toList();
   }
 
-  /// Replaces what is shown. While all operators are small, memory is shown for none of them.
+  /// Replaces what is shown.
   void show(List<Fill> fills) {
-    List<Fill> all =
-        new ArrayList<>(List.of(new Fill(MemoryBudget.NO_OPERATOR, MemoryBudget.KEY, 0)));
-    all.addAll(fills);
     gauge.register(
-        notable(all).stream()
+        notable(fills).stream()
             .<MultiGauge.Row<?>>map(
                 fill ->
                     MultiGauge.Row.of(

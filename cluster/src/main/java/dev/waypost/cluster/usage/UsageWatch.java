@@ -4,19 +4,21 @@ import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.limit.Fills;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.LimitVerdict;
+import dev.waypost.cluster.limit.LiveHeap;
 import dev.waypost.cluster.limit.MemoryBudget;
+import dev.waypost.cluster.limit.MemoryRules;
 import dev.waypost.cluster.limit.OperatorLimits;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
-import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.cluster.usage.FillGauges.Fill;
 import dev.waypost.engine.state.Usage;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.SlotRange;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Keeps a node's verdicts up to date. It counts what each operator has in the engines here twice a
 /// second. That shows who may be near a limit, and only for those are the other shards asked.
@@ -70,6 +73,7 @@ public final class UsageWatch implements AutoCloseable {
   private volatile Map<String, LimitVerdict> ownMemory = Map.of();
 
   private volatile Map<String, LimitVerdict> othersMemory = Map.of();
+  private volatile LimitVerdict lastGuard = LimitVerdict.GO_ON;
 
   public UsageWatch(Shards shards, Peers peers, Shares shares, MeterRegistry registry) {
     this.shards = shards;
@@ -80,10 +84,14 @@ public final class UsageWatch implements AutoCloseable {
     scatter.serve(USAGE, (shard, names) -> usageIn(shard, names.operators()));
     peers.register(MEMORY, _ -> new Refusals(ownMemory));
     shares.memory().bindTo(registry);
+    Gauge.builder("waypost.memory.live.bytes", shards.heap()::liveBytes)
+        .description("The heap that collections have lately left in use")
+        .register(registry);
     fills = new FillGauges(registry);
     track(Limit.READERS, shares.readers()::counts);
     chores =
         List.of(
+            new Chore("measure the live heap", LiveHeap.PAUSE, LiveHeap.HERE::refresh),
             new Chore("count operators' usage", COUNT_PAUSE, this::count),
             new Chore("add up operators' usage", ASK_PAUSE, this::askShards),
             new Chore("show operators' quotas", SHOW_PAUSE, this::showTracked),
@@ -104,6 +112,12 @@ public final class UsageWatch implements AutoCloseable {
                 .reduce(Usage.NONE, Usage::plus));
     tracked.forEach((limit, source) -> used.put(limit, source.get().getOrDefault(operator, 0L)));
     return used;
+  }
+
+  /// The hardest refusal that this node's own memory causes, if any.
+  public @Nullable String memoryRefusal() {
+    LimitVerdict hardest = ownMemory.values().stream().reduce(lastGuard, LimitVerdict::or);
+    return hardest.equals(LimitVerdict.GO_ON) ? null : hardest.reason();
   }
 
   private static Usages usageIn(Shard shard, Set<String> operators) {
@@ -148,55 +162,22 @@ public final class UsageWatch implements AutoCloseable {
 
   private void count() {
     adjustReading();
-    Map<String, Usage> here = new HashMap<>();
-    Set<String> limited = limits.control().view().list(OperatorLimits.TABLE).keySet();
-    limited.forEach(name -> here.put(name, Usage.NONE));
-    int slots = 0;
-    int storedSlots = 0;
-    for (Shard shard : shards.local()) {
-      storedSlots += shard.slots().size();
-      try {
-        shard
-            .withEngine(engine -> engine.queries().usageOfLarge(limited))
-            .forEach((name, usage) -> here.merge(name, usage, Usage::plus));
-        slots += shard.slots().to() - shard.slots().from();
-      } catch (NotLeaderException _) {
-        // This replica has no engine in memory.
-      }
-    }
-    Map<String, Long> bytes = new HashMap<>();
-    double growth = growthInFailover(slots, storedSlots);
-    here.forEach((name, usage) -> bytes.put(name, (long) (usage.heapBytes() * growth)));
-    for (Shard shard : shards.local()) {
-      shard
-          .dossiers()
-          .heapBytes()
-          .forEach(
-              (name, size) ->
-                  bytes.merge(here.containsKey(name) ? name : Tick.EVERYONE, size, Long::sum));
-    }
-    shares.memory().measure(MemoryBudget.Use.DEVICES, bytes);
+    var usage = new NodeUsage(shards.local());
+    Map<String, Usage> here = new HashMap<>(usage.inEngines());
     here.remove(Tick.EVERYONE);
-    judge(here, (double) SlotRange.SLOTS / Math.max(1, slots));
-  }
-
-  /// A node with no standbys holds only the engines that it owns. It must keep room for those of
-  /// two replicas in three, since it cannot refuse to load them.
-  static double growthInFailover(int loadedSlots, int storedSlots) {
-    return Math.clamp(2.0 * storedSlots / 3 / Math.max(1, loadedSlots), 1, 2);
+    limits.limited().forEach(name -> here.putIfAbsent(name, Usage.NONE));
+    var memory = new MemoryRules(shards.heap(), usage.chargeTo(shares.memory()));
+    judge(here, (double) SlotRange.SLOTS / Math.max(1, usage.loadedSlots()), memory);
   }
 
   /// @param scale from the engines here to all of them
-  private void judge(Map<String, Usage> here, double scale) {
-    Map<String, LimitVerdict> memory = new HashMap<>();
+  private void judge(Map<String, Usage> here, double scale, MemoryRules memory) {
     Map<String, LimitVerdict> verdicts = new HashMap<>(othersMemory);
     Set<String> near = new HashSet<>();
     List<Fill> rows = new ArrayList<>();
     here.forEach(
         (name, own) -> {
-          double fill = shares.memory().fill(name);
-          rows.add(new Fill(name, MemoryBudget.KEY, fill));
-          keep(memory, name, Fills.ofMemory(name, fill));
+          rows.add(new Fill(name, MemoryBudget.KEY, memory.fill(name)));
           if (mayBeNear(name, own, scale)) {
             near.add(name);
             Usage all = everywhere.getOrDefault(name, own);
@@ -211,8 +192,11 @@ public final class UsageWatch implements AutoCloseable {
           }
         });
     rows.addAll(trackedRows);
-    memory.forEach((name, verdict) -> keep(verdicts, name, verdict));
-    ownMemory = memory;
+    rows.add(new Fill(MemoryBudget.NO_OPERATOR, MemoryBudget.KEY, memory.fill(Tick.EVERYONE)));
+    ownMemory = memory.verdicts();
+    lastGuard = memory.lastGuard();
+    ownMemory.forEach((name, verdict) -> keep(verdicts, name, verdict));
+    keep(verdicts, Tick.EVERYONE, lastGuard);
     nearLimits = near;
     shares.verdicts().set(verdicts);
     fills.show(rows);

@@ -51,21 +51,9 @@ class SharesTest {
   }
 
   @Test
-  void theLargestHolderOfDevicesIsRefusedFirstAndASmallOneIsNot() {
-    long room = memory.spareBytes(Use.DEVICES);
-    memory.measure(Use.DEVICES, Map.of("large", room * 70 / 100, "small", MB));
-    assertThat(onMemory("large")).isEqualTo(Action.GO_ON);
-    memory.measure(Use.DEVICES, Map.of("large", room * 70 / 100, "next", room * 15 / 100));
-    assertThat(onMemory("large")).isEqualTo(Action.REFUSE_NEW_DEVICES);
-    assertThat(onMemory("next")).isEqualTo(Action.GO_ON);
-    memory.measure(Use.DEVICES, Map.of("large", room * 2, "small", MB));
-    assertThat(onMemory("large")).isEqualTo(Action.REFUSE_POSITIONS);
-    assertThat(onMemory("small")).isEqualTo(Action.GO_ON);
+  void devicesLeaveTheRoomForRequestsAlone() {
+    memory.measure(Use.DEVICES, Map.of("large", 2 * memory.spareBytes(Use.DEVICES)));
     assertThat(memory.tryReserve("large", Use.REQUESTS, MB)).isTrue();
-  }
-
-  private Action onMemory(String operator) {
-    return Fills.ofMemory(operator, memory.fill(operator)).action();
   }
 
   @Test
@@ -93,18 +81,22 @@ class SharesTest {
   @Test
   void aLimitIsSetForOneOperatorAndTakenBack() {
     limits.change("acme", Map.of("devices", 10L, "open_pairs", 100L));
-    assertThat(on(new Usage(9, 99, 0, 0, 0, 0))).isEqualTo(LimitVerdict.GO_ON);
-    assertThat(on(new Usage(10, 0, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
-    assertThat(on(new Usage(9, 100, 0, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
-    assertThat(on(new Usage(9, 0, 0, 0, 1_000_000_000, 0)).reason())
+    assertThat(on(usage(9, 99, 0, 0, 0))).isEqualTo(LimitVerdict.GO_ON);
+    assertThat(on(usage(10, 0, 0, 0, 0)).reason()).contains("limit 'devices' of 10");
+    assertThat(on(usage(9, 100, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_NEW_DEVICES);
+    assertThat(on(usage(9, 0, 0, 0, 1_000_000_000)).reason())
         .contains("limit 'late_positions'", "its positions are refused");
-    assertThat(on(new Usage(9, 200, 0, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
+    assertThat(on(usage(9, 200, 0, 0, 0)).action()).isEqualTo(Action.REFUSE_POSITIONS);
     assertThat(limits.of("other", Limit.DEVICES)).isEqualTo(Limit.DEVICES.standard());
 
     limits.change("acme", Collections.singletonMap("devices", null));
     assertThat(limits.set("acme")).containsOnlyKeys("open_pairs");
     assertThatThrownBy(() -> limits.change("acme", Map.of("trucks", 1L)))
         .isInstanceOf(MalformedException.class);
+  }
+
+  private static Usage usage(long devices, long pairs, long held, long gaps, long late) {
+    return new Usage(devices, pairs, held, gaps, late, 0, 0, 0);
   }
 
   private LimitVerdict on(Usage usage) {
@@ -121,6 +113,17 @@ class SharesTest {
     verdicts.set(Map.of("acme", on(engine.queries().usage("acme").get("acme"))));
     assertThat(verdicts.refusal(rows("other/new", "acme/old", "other/newer"), engine)).isNull();
     assertThat(verdicts.refusal(rows("other/new", "acme/old", "acme/new"), engine)).isNotNull();
+  }
+
+  @Test
+  void aVerdictOnEveryoneRefusesOperatorsThatHaveNoneOfTheirOwn() {
+    var engine = new Engine(CatalogWriter.inMemory().catalog());
+    byte[] known = rows("acme/old");
+    engine.apply(Tick.of(0, 0, 0), known, 0, known.length, new AlertWriter());
+    var verdicts = new Verdicts(memory);
+    verdicts.set(Map.of(Tick.EVERYONE, Fills.ofMemory("", Action.REFUSE_NEW_DEVICES)));
+    assertThat(verdicts.refusal(known, engine)).isNull();
+    assertThat(verdicts.refusal(rows("other/new"), engine)).isNotNull();
   }
 
   private static byte[] rows(String... devices) {

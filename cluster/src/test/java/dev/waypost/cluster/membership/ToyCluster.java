@@ -155,6 +155,7 @@ final class ToyCluster implements AutoCloseable {
                         group -> group.equals(GroupPlacement.CONTROL) ? foothold.control() : shards,
                         shards,
                         () -> false,
+                        () -> null,
                         () -> Unrescued.isAnyIn(foothold.stateFolder(), foothold.raft())));
             running.put(node, new Running(parts, folder, foothold, membership, shards));
           } catch (IOException | InterruptedException e) {

@@ -113,6 +113,21 @@ class OwnersChoresTest {
     }
   }
 
+  @Test
+  void memoryIsCountedWhileAShardIsBusy() {
+    saveALatePosition();
+    TestShards.Node node = requireNonNull(cluster.nodes.get(cluster.owner(FIRST)));
+    Shares shares = Shares.of(new MemoryControl());
+    owned()
+        .withEngine(
+            _ -> {
+              try (var _ = new UsageWatch(node.shards(), node.peers(), shares, node.metrics())) {
+                await().until(() -> shares.memory().heldBytes(MemoryBudget.Use.DEVICES) > 0);
+              }
+              return true;
+            });
+  }
+
   private void saveALatePosition() {
     var rows = new PositionWriter();
     IntStream.of(1, 2, 4, 5).forEach(seq -> rows.add(at("van", seq, seq, OUT)));

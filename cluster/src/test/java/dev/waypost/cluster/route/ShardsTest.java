@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.limit.Fills;
+import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -18,6 +19,7 @@ import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -115,6 +117,18 @@ class ShardsTest {
 
     assertComplete(keeper);
     assertComplete(standby);
+  }
+
+  @Test
+  void aFollowerWithNoRoomStaysAKeeperUntilItHasSome() {
+    NodeId standby = judgingStandby();
+    HeapPlan heap = cluster.heap(standby);
+
+    heap.setLiveBytes(heap.bytes(HeapPlan.Mark.TIGHT));
+    driveUntil(() -> !holdsEngine(standby));
+
+    heap.setLiveBytes(0);
+    await().atMost(Duration.ofMinutes(2)).until(() -> holdsEngine(standby));
   }
 
   @Test
@@ -591,7 +605,7 @@ class ShardsTest {
   void noDeviceFallsSilentWhileALimitRefusesIt() {
     Shard shard = cluster.replica(cluster.owner(FIRST), FIRST);
     drive(1);
-    cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, 10)));
+    cluster.verdicts.set(Map.of(OPERATOR, Fills.ofMemory(OPERATOR, Action.REFUSE_POSITIONS)));
     IDS.forEach(id -> cluster.zones(id).setSilentAfter(1_000));
 
     await().during(Duration.ofSeconds(4)).until(() -> alertsIn(shard) == trucks.rounds() * TRUCKS);

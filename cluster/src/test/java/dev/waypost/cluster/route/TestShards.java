@@ -21,6 +21,7 @@ import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
@@ -124,6 +125,7 @@ final class TestShards implements AutoCloseable {
   final Set<NodeId> fullDisks = ConcurrentHashMap.newKeySet();
   final Set<NodeId> doubted = ConcurrentHashMap.newKeySet();
   final Verdicts verdicts = new Verdicts(new MemoryBudget(1L << 30));
+  private final Map<NodeId, HeapPlan> heaps = new ConcurrentHashMap<>();
   private final Path directory;
   private final TestPeers network = new TestPeers();
   final MemoryControl control = new MemoryControl();
@@ -150,11 +152,16 @@ final class TestShards implements AutoCloseable {
         new RaftHost(folder, peers, new Shunned(doubted::contains, _ -> false, _ -> false));
     MeterRegistry metrics = new SimpleMeterRegistry();
     Shards shards =
-        new Shards(diskOf(id, folder), raft, peers, control, zones(id), verdicts, metrics);
+        new Shards(
+            diskOf(id, folder), raft, peers, control, zones(id), verdicts, heap(id), metrics);
     shards.start();
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);
     return node;
+  }
+
+  HeapPlan heap(NodeId id) {
+    return heaps.computeIfAbsent(id, _ -> new HeapPlan(HeapPlan.HERE.heapBytes()));
   }
 
   private File diskOf(NodeId id, Path folder) {

@@ -2,6 +2,7 @@ package dev.waypost.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.model.HeapPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,8 @@ class CheckpointsTest {
     shard.log(List.of(), IntStream.rangeClosed(1, 210_000));
     var checkpoints = new Checkpoints();
 
-    checkpoints.onApplied(shard.state(), false, 0, Checkpoints.roomForPositions(heapMib << 20, 12));
+    checkpoints.onApplied(
+        shard.state(), false, 0, Checkpoints.roomForPositions(new HeapPlan(heapMib << 20), 12));
     var _ = checkpoints.isDue(true, 1, 1, 0);
 
     assertThat(checkpoints.isWanted()).isEqualTo(early);

@@ -77,6 +77,11 @@ public interface EngineQuestions {
   /// See `LargeOperators.usage`.
   Map<String, Usage> usageOfLarge(Set<String> named);
 
+  /// What is left out of [#usageOfLarge], since it depends on how the engine is sliced.
+  default long overheadBytes() {
+    return 0;
+  }
+
   /// What each operator has here.
   Map<String, Usage> usage(@Nullable String operator);
 

@@ -15,11 +15,14 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /// The operators of a shard that have much. All but the very largest are looked at only when the
-/// shard has grown, and now and then.
+/// shard has grown or shrunk, and now and then.
 public final class LargeOperators {
   /// Bytes, pairs and held positions together. Even in thousands of shards, that is far from any
   /// limit.
   private static final int SMALL = 64 << 10;
+
+  /// Only an operator that is listed can be refused for what its positions add.
+  private static final int ADDED_WEIGHT = 15;
 
   /// In devices, their job zones and held positions. With more operators than this in its slices, a
   /// shard must grow by as many, so that looking costs each new device no more than one operator.
@@ -28,7 +31,7 @@ public final class LargeOperators {
   /// And one part in so many of those that are held, or a storm would have a look at every call.
   private static final int HELD_PARTS = 8;
 
-  private static final int CALLS_BETWEEN_LOOKS = 30;
+  private static final int CALLS_BETWEEN_LOOKS = 60;
 
   /// So many are counted afresh at every call, for about ten cache misses in each slice.
   private static final int LARGEST = 8;
@@ -37,7 +40,9 @@ public final class LargeOperators {
   private final Supplier<Set<String>> behind;
   private final Map<String, Usage> large = new HashMap<>();
   private List<String> largest = List.of();
-  private long smallBytes;
+  private Usage small = Usage.NONE;
+  private long overheadBytes;
+  private long sizeAtLook;
   private long nextLookSize;
   private long operatorsAtLook;
   private int callsUntilLook;
@@ -47,15 +52,16 @@ public final class LargeOperators {
     this.behind = behind;
   }
 
-  /// What the operators have that are named, have much, or are behind. The memory of the rest is
-  /// summed under [Tick#EVERYONE]. Those that are named or behind have it as of now.
+  /// What the operators have that are named, have much, or are behind. The rest are summed under
+  /// [Tick#EVERYONE]. Those that are named or behind have it as of now.
   public Map<String, Usage> usage(Set<String> named) {
     List<World> worlds = slices.get();
     long size = worlds.stream().mapToLong(LargeOperators::growthOf).sum();
-    if (--callsUntilLook < 0 || size > nextLookSize) {
+    if (--callsUntilLook < 0 || size > nextLookSize || size < sizeAtLook * 3 / 4) {
       lookAtAll(worlds);
       long held = worlds.stream().mapToLong(world -> world.counts[Counter.HELD.ordinal()]).sum();
       nextLookSize = size + Math.max(GROWTH, operatorsAtLook) + held / HELD_PARTS;
+      sizeAtLook = size;
       callsUntilLook = CALLS_BETWEEN_LOOKS;
     }
     Set<String> watched = new HashSet<>(largest);
@@ -66,8 +72,13 @@ public final class LargeOperators {
     large.keySet().removeAll(watched);
     large.putAll(fresh);
     Map<String, Usage> usage = new HashMap<>(large);
-    usage.put(Tick.EVERYONE, new Usage(0, 0, 0, 0, 0, smallBytes));
+    usage.put(Tick.EVERYONE, small);
     return usage;
+  }
+
+  /// What the operators themselves took when all were last looked at.
+  public long overheadBytes() {
+    return overheadBytes;
   }
 
   private static long growthOf(World world) {
@@ -83,17 +94,19 @@ public final class LargeOperators {
   private void lookAtAll(List<World> worlds) {
     Map<String, Usage> all = new HashMap<>();
     operatorsAtLook = 0;
+    overheadBytes = 0;
     for (World world : worlds) {
       List<Operator> operators = world.operators.select(null);
       operatorsAtLook += operators.size();
+      overheadBytes += operators.stream().mapToLong(Operator::overheadBytes).sum();
       add(operators, all);
     }
     large.clear();
-    smallBytes = 0;
+    small = Usage.NONE;
     all.forEach(
         (name, own) -> {
           if (sizeOf(own) < SMALL) {
-            smallBytes += own.heapBytes();
+            small = small.plus(own);
           } else {
             large.put(name, own);
           }
@@ -107,6 +120,9 @@ public final class LargeOperators {
   }
 
   private static long sizeOf(Usage own) {
-    return own.heapBytes() + own.openPairs() + own.heldPositions();
+    return own.heapBytes()
+        + ADDED_WEIGHT * own.addedBytes()
+        + own.openPairs()
+        + own.heldPositions();
   }
 }

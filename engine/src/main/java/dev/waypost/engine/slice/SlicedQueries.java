@@ -96,6 +96,11 @@ final class SlicedQueries implements EngineQuestions {
   }
 
   @Override
+  public long overheadBytes() {
+    return large.overheadBytes();
+  }
+
+  @Override
   public Map<String, Usage> usage(@Nullable String operator) {
     Map<String, Usage> all = common.engine.queries().usage(operator);
     each()

@@ -11,6 +11,9 @@ final class EpisodeCache {
   /// Devices with about this many pairs or fewer stay on the heap, and are not listed here.
   static final int FEW = 8;
 
+  /// The room can shrink, so it is asked for this often while it fills.
+  private static final int LOOKS = 16;
+
   private final Spill spill;
 
   /// The bytes of each listed device when it was last noted, oldest first.
@@ -34,8 +37,8 @@ final class EpisodeCache {
   /// Only for when no caller has a device's episodes in hand.
   void trim(@Nullable Episodes[] byDevice, @Nullable OpeningOrder order) {
     if (bytes > roomBytes) {
-      roomBytes = spill.heapBytesForEpisodes();
-      while (bytes > roomBytes) {
+      long mostBytes = spill.heapBytesForEpisodes();
+      while (bytes > mostBytes) {
         int device = listed.firstIntKey();
         bytes -= listed.removeFirstLong();
         Episodes episodes = byDevice[device];
@@ -43,6 +46,7 @@ final class EpisodeCache {
           byDevice[device] = episodes.spilled(spill, order);
         }
       }
+      roomBytes = Math.min(mostBytes, bytes + mostBytes / LOOKS);
     }
   }
 }

@@ -159,6 +159,11 @@ public final class Operator {
     return lastUndatedVersion + (strict ? 1 : 0);
   }
 
+  /// An estimate of what it takes in one engine, besides its [#tally].
+  public long overheadBytes() {
+    return 900 + 80L * reclassified.size();
+  }
+
   public void countReclassified(long version) {
     reclassified.merge(version, 1L, Long::sum);
     if (reclassified.size() > EDITS_REMEMBERED) {

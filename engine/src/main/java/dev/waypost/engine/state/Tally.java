@@ -24,7 +24,11 @@ public final class Tally {
   private long heldPositions;
   private long openGaps;
   private long latePositions;
+  private long jobBytes;
   private long extraBytes;
+
+  /// Of the [#extraBytes], those of devices that hold positions.
+  private long waitingBytes;
 
   /// Counts a device in, or out with a `sign` of -1.
   public void countDevice(Device device, int sign) {
@@ -52,14 +56,19 @@ public final class Tally {
 
   /// Counts a change in what is kept of its devices' job zones.
   public void countJobs(long bytes) {
-    extraBytes += bytes;
+    jobBytes += bytes;
   }
 
   /// Counts one of the [LonePositions] in or out.
   void countLone(Device device, int sign) {
     heldPositions += sign;
     openGaps += sign;
-    extraBytes += (long) sign * device.rows.lonePositions.heapBytes(device.index());
+    countWaiting((long) sign * device.rows.lonePositions.heapBytes(device.index()));
+  }
+
+  private void countWaiting(long bytes) {
+    extraBytes += bytes;
+    waitingBytes += bytes;
   }
 
   /// Counts a change in what its devices' [GapNotes] take.
@@ -71,7 +80,7 @@ public final class Tally {
   void countOverflow(Device device, int sign) {
     long positions = (long) sign * device.rows.suspects.overflow(device.index());
     heldPositions += positions;
-    extraBytes += positions * Fix.HEAP_BYTES;
+    countWaiting(positions * Fix.HEAP_BYTES);
   }
 
   /// Brings the totals up to date with a device's extras.
@@ -97,16 +106,18 @@ public final class Tally {
     openGaps += sign * extras.countedGaps;
     latePositions += sign * extras.countedLate;
     extraBytes += sign * extras.countedBytes;
+    waitingBytes += extras.countedHeld > 0 ? sign * extras.countedBytes : 0;
   }
 
   public Usage usage(Operator operator) {
-    long heapBytes =
+    long addedBytes =
+        Math.clamp(openPairs - devices * PAIRS_IN_CELL, 0, devices * EpisodeCache.FEW) * PAIR_BYTES
+            + extraBytes
+            + operator.arrears.rowBytes();
+    long bareBytes =
         devices * (DEVICE_BYTES + (operator.watched ? PULSE_BYTES : 0L))
             + keyBytes
-            + Math.clamp(openPairs - devices * PAIRS_IN_CELL, 0, devices * EpisodeCache.FEW)
-                * PAIR_BYTES
-            + extraBytes
-            + operator.arrears.rowBytes()
+            + jobBytes
             + operator.openings.heapBytes()
             + operator.retired.heapBytes();
     return new Usage(
@@ -115,6 +126,8 @@ public final class Tally {
         heldPositions + operator.arrears.positions(),
         openGaps,
         latePositions,
-        heapBytes);
+        bareBytes + addedBytes,
+        addedBytes,
+        waitingBytes + operator.arrears.rowBytes());
   }
 }

@@ -77,7 +77,7 @@ public final class TileCache {
     }
     tree.bytes += newBytes;
     bytes += newBytes;
-    while (bytes > options.tileBudgetBytes()) {
+    while (bytes > options.tileBudgetBytes().getAsLong()) {
       hand = (hand + 1) % trees.length;
       Tree candidate = trees[hand];
       if (candidate != null && candidate.used) {

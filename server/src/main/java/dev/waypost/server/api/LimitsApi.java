@@ -48,8 +48,9 @@ public record LimitsApi(Shares shares, UsageWatch usage, GroupMemory groups, Kno
       boolean set = shares.limits().set(operator).containsKey(limit.key());
       shown.put(limit.key(), new Shown(shares.limits().of(operator, limit), used.get(limit), set));
     }
-    LimitVerdict verdict = shares.verdicts().all().get(operator);
-    call.json(new Limits(operator, shown, verdict == null ? null : verdict.reason()));
+    LimitVerdict verdict = shares.verdicts().on(operator);
+    call.json(
+        new Limits(operator, shown, verdict.equals(LimitVerdict.GO_ON) ? null : verdict.reason()));
   }
 
   private void change(Call call) {

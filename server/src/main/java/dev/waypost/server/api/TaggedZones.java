@@ -8,6 +8,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Halves;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.ZoneKeys;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -31,7 +32,7 @@ public final class TaggedZones {
 
   private static final int REVISIONS_AT_ONCE = 20_000;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final long MOST_TAGS = Runtime.getRuntime().maxMemory() / 64 / Long.BYTES;
+  private static final long MOST_TAGS = HeapPlan.HERE.bytes(HeapPlan.Part.TAGS) / Long.BYTES;
   private static final Hasher64 HASH = Hashing.komihash5_0(new SecureRandom().nextLong());
 
   /// Stands for the tags of a zone that nothing describes, which may have had any.

@@ -75,7 +75,7 @@ final class ZoneQuotas {
         continue;
       }
       long total = names.merge(zone.operator(), (long) devices.size(), Long::sum);
-      LimitVerdict verdict = verdicts.all().getOrDefault(zone.operator(), LimitVerdict.GO_ON);
+      LimitVerdict verdict = verdicts.on(zone.operator());
       if (verdict.limit().equals(MemoryBudget.KEY)
           || !verdicts.jobs().hasRoomFor(zone.operator(), total)) {
         String reason = MemoryBudget.refusal(zone.operator(), MemoryBudget.Use.DEVICES);

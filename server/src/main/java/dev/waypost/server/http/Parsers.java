@@ -1,5 +1,6 @@
 package dev.waypost.server.http;
 
+import dev.waypost.model.HeapPlan;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,8 +25,7 @@ public final class Parsers implements AutoCloseable {
   private final Pool light = new Pool("parser-", THREADS);
   private final Pool heavy =
       new Pool(
-          "heavy-parser-",
-          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, THREADS));
+          "heavy-parser-", Math.clamp(HeapPlan.HERE.heapBytes() / HEAP_BYTES_EACH, 1, THREADS));
 
   public Executor light(String operator) {
     return task -> light.add(operator, task);

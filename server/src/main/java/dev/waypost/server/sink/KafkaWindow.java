@@ -18,8 +18,6 @@ final class KafkaWindow {
   /// A batch on its way and one that is being filled, with the two blocks of its compressor.
   private static final int PARTITION_BYTES = 2 * BATCH_BYTES + (128 << 10);
 
-  private static final int PART_OF_HEAP = 16;
-
   private final Semaphore spare;
   private final Map<Integer, Integer> unsettledByPartition = new HashMap<>();
   private int borrowed;
@@ -31,8 +29,8 @@ final class KafkaWindow {
   }
 
   /// What all of a node's sinks borrow from.
-  static Semaphore spareFor(long heapBytes) {
-    return new Semaphore((int) (heapBytes / PART_OF_HEAP / PARTITION_BYTES));
+  static Semaphore spareOf(long bytes) {
+    return new Semaphore((int) (bytes / PARTITION_BYTES));
   }
 
   /// Makes room for one more record to a partition. False if nothing was acknowledged for as long

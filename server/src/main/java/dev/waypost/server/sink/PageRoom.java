@@ -6,8 +6,6 @@ import java.util.Map;
 /// The heap that a node's sinks have for the alerts that they are sending. The less is free, the
 /// smaller pages get. An operator gets no more than it leaves free. Safe for any thread.
 final class PageRoom {
-  private static final int PART_OF_HEAP = 10;
-
   /// One lease takes this part of what its operator could still get, so that others find some too.
   private static final int PART_OF_REST = 8;
 
@@ -59,10 +57,6 @@ final class PageRoom {
   PageRoom(long bytes) {
     total = bytes;
     free = bytes;
-  }
-
-  static PageRoom forHeap(long heapBytes) {
-    return new PageRoom(heapBytes / PART_OF_HEAP);
   }
 
   Lease leaseFor(String operator) {

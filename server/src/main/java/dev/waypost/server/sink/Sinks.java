@@ -11,6 +11,7 @@ import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.HeapPlan;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.sink.SavedPlaces.Standing;
 import dev.waypost.server.sink.ShardDelivery.Owned;
@@ -51,8 +52,9 @@ public final class Sinks implements AutoCloseable {
   private final WebhookClients clients = new WebhookClients();
   private final LaneStarts starts;
   private final SinkNetworks networks;
-  private final PageRoom room = PageRoom.forHeap(Runtime.getRuntime().maxMemory());
-  private final Semaphore spareBatches = KafkaWindow.spareFor(Runtime.getRuntime().maxMemory());
+  private final PageRoom room = new PageRoom(HeapPlan.HERE.bytes(HeapPlan.Part.SINK_PAGES));
+  private final Semaphore spareBatches =
+      KafkaWindow.spareOf(HeapPlan.HERE.bytes(HeapPlan.Part.KAFKA_BATCHES));
   private final ZoneTags tags;
   private final ZoneDetails details;
   private final ZoneHours hours;

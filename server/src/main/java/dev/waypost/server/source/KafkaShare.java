@@ -1,11 +1,11 @@
 package dev.waypost.server.source;
 
+import dev.waypost.model.HeapPlan;
+
 /// What one source may hold of a node's heap. All sources have a backlog at once after an outage,
 /// so the share is such that as many as are allowed fit together.
-record KafkaShare(long heapBytes) {
-  static final KafkaShare HERE = new KafkaShare(Runtime.getRuntime().maxMemory());
-
-  private static final int PART_OF_HEAP = 12;
+record KafkaShare(long allBytes) {
+  static final KafkaShare HERE = new KafkaShare(HeapPlan.HERE.bytes(HeapPlan.Part.KAFKA_FETCHES));
 
   /// How much to ask of each broker at a time, where so many lead the topic's partitions.
   int fetchBytes(int brokers) {
@@ -18,6 +18,6 @@ record KafkaShare(long heapBytes) {
   }
 
   private long bytes() {
-    return heapBytes / PART_OF_HEAP / SourcesApi.MAX_SOURCES;
+    return allBytes / SourcesApi.MAX_SOURCES;
   }
 }

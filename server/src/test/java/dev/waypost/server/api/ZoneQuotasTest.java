@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.waypost.catalog.StagedZones;
 import dev.waypost.cluster.limit.Fills;
+import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.Verdicts;
 import dev.waypost.geo.CatalogWriter;
@@ -24,7 +25,7 @@ class ZoneQuotasTest {
   @Test
   void anOperatorAtItsShareOfMemoryIsRefusedOnlyNewJobZones() {
     saved.edit(0, List.of(job("acme", "old")));
-    verdicts.set(Map.of("acme", Fills.ofMemory("acme", 1)));
+    verdicts.set(Map.of("acme", Fills.ofMemory("acme", Action.REFUSE_NEW_DEVICES)));
 
     assertThatThrownBy(() -> stage(job("acme", "new"))).hasMessageContaining("limit 'memory'");
     assertThatCode(

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unwritable its disk refuses writes
 /// @param rescuing it has overruled entries to save again
 /// @param doubts see [dev.waypost.cluster.doubt.Doubts#open]; absent from release 0.5.0
+/// @param memoryRefusal what its memory makes it refuse, if anything; absent from release 0.6.0
 public record NodeReport(
     Address listen,
     String version,
@@ -48,7 +49,8 @@ public record NodeReport(
     Set<NodeId> awaited,
     boolean unwritable,
     boolean rescuing,
-    Map<String, String> doubts) {
+    Map<String, String> doubts,
+    @Nullable String memoryRefusal) {
 
   public static final Method<Boolean, NodeReport> ASK =
       new Method<>("node.report", Boolean.class, NodeReport.class);

@@ -50,6 +50,7 @@ public final class Reports {
   private final Path folder;
   private final Identity identity;
   private final BooleanSupplier overloaded;
+  private final Supplier<@Nullable String> memoryRefusal;
   private final BooleanSupplier rescuing;
   private final Supplier<Set<NodeId>> awaited;
   private final Doubts doubts;
@@ -65,6 +66,7 @@ public final class Reports {
       Address listen,
       Path folder,
       BooleanSupplier overloaded,
+      Supplier<@Nullable String> memoryRefusal,
       BooleanSupplier rescuing,
       Supplier<Set<NodeId>> awaited,
       Doubts doubts,
@@ -73,6 +75,7 @@ public final class Reports {
     this.identity = identity;
     this.awaited = awaited;
     this.overloaded = overloaded;
+    this.memoryRefusal = memoryRefusal;
     this.rescuing = rescuing;
     this.peers = peers;
     this.raft = raft;
@@ -190,7 +193,8 @@ public final class Reports {
         awaited.get(),
         identity.isUnwritable(),
         rescuing.getAsBoolean(),
-        doubts.open());
+        doubts.open(),
+        memoryRefusal.get());
   }
 
   private List<SlotRange> missedHalves() {

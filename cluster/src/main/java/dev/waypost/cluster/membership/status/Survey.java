@@ -1,5 +1,6 @@
 package dev.waypost.cluster.membership.status;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -279,6 +280,11 @@ public record Survey(ControlView view, Map<NodeId, NodeReport> reports) {
     }
     for (NodeId node : members(report -> report.unwritable() && !report.diskFull())) {
       problems.add("The disk of node " + name(node) + " refuses writes.");
+    }
+    for (NodeId node : members(report -> report.memoryRefusal() != null)) {
+      problems.add(
+          "Node %s is short of memory: %s."
+              .formatted(name(node), requireNonNull(reports.get(node)).memoryRefusal()));
     }
     for (NodeId node : members(NodeReport::keepsLostChanges)) {
       problems.add(

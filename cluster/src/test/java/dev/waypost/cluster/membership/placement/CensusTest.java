@@ -23,7 +23,7 @@ class CensusTest {
   private static final NodeReport REPORT =
       new NodeReport(
           ANYWHERE, "", 0, 0, false, false, 0, 0, false, 0, 0, List.of(), List.of(), List.of(),
-          false, Set.of(), false, false, Map.of());
+          false, Set.of(), false, false, Map.of(), null);
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -61,7 +61,8 @@ class CensusTest {
             Set.of(),
             true,
             false,
-            Map.of());
+            Map.of(),
+            null);
 
     assertThat(pass(15).full()).hasSize(100);
     assertThat(pass(30).dead()).isEmpty();
@@ -92,7 +93,8 @@ class CensusTest {
             Set.of(),
             false,
             false,
-            Map.of());
+            Map.of(),
+            null);
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);
     report = REPORT;

@@ -159,7 +159,8 @@ final class PlannerSimulation {
               Set.of(),
               false,
               false,
-              Map.of()));
+              Map.of(),
+              null));
     }
     Change change = new Change();
     if (forgives) {

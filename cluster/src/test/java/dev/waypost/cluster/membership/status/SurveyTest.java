@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SurveyTest {
@@ -41,6 +42,16 @@ class SurveyTest {
 
     assertThat(status.settled()).isTrue();
     assertThat(status.healthy()).isFalse();
+  }
+
+  @Test
+  void aNodeThatRefusesForMemoryIsAProblem() {
+    Map<NodeId, NodeReport> reports = allWell(three);
+    reports.computeIfPresent(
+        B, (_, well) -> report(Level.KNOWN, false, well.replicas(), "acme is refused"));
+
+    assertThat(new Survey(three, reports).status().problems())
+        .containsExactly("Node b at b:1 is short of memory: acme is refused.");
   }
 
   @Test
@@ -208,6 +219,11 @@ class SurveyTest {
   }
 
   private static NodeReport report(int level, boolean full, List<NodeReport.Replica> replicas) {
+    return report(level, full, replicas, null);
+  }
+
+  private static NodeReport report(
+      int level, boolean full, List<NodeReport.Replica> replicas, @Nullable String memoryRefusal) {
     return new NodeReport(
         new Address("host", 1),
         "",
@@ -227,7 +243,8 @@ class SurveyTest {
         Set.of(),
         false,
         false,
-        Map.of());
+        Map.of(),
+        memoryRefusal);
   }
 
   private static ControlView viewOf(NodeId... nodes) {
