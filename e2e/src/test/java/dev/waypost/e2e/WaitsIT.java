@@ -175,7 +175,29 @@ class WaitsIT {
   }
 
   @Test
-  void aClusterThatMayBeACopyDeletesNothingFromTheArchiveUnasked() throws Exception {
+  void aBootWithAWrongDateLeavesNoHarmOnceTheClocksAreRight() throws Exception {
+    assumeTrue(Files.exists(FAKETIME), "it needs libfaketime");
+    start(1);
+    shell.write("zones.csv", "id,lat,lon,radius_m\ndock,52,21,100\n");
+    shell.lines("waypost zones import zones.csv");
+    restartDaysAhead(400);
+    shell.lines(sending("van", Instant.now()) + " --wait");
+    shell.lines("waypost erasures add van --operator default --wait");
+    cluster.stop();
+    cluster.withCommandPrefix(_ -> List.of()).start().awaitHealthy();
+
+    Instant from = Instant.now();
+    shell.lines(sending("van", from) + " --wait");
+    shell.lines(sending("truck", from) + " --wait");
+
+    assertThat(shell.lines("waypost alerts --from " + from)).hasSize(2);
+    assertThat(shell.lines("waypost alerts --from " + Instant.now())).isEmpty();
+    shell.lines("waypost recompute start --from %s --to %s".formatted(from, Instant.now()));
+    shell.lines("waypost retention --positions 2s --alerts 2s");
+    await().atMost(PATIENCE).until(() -> !holds("truck"));
+  }
+
+  @Test void aClusterThatMayBeACopyDeletesNothingFromTheArchiveUnasked() throws Exception {
     assumeTrue(System.getenv("WEED") != null, "it needs SeaweedFS");
     try (var store = new FaultyStore(folder.resolve("store"))) {
       cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 1, 1);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ClockDoubts {
   /// All of one device's [ClockDoubt]s.
   ///
-  /// @param stamp the entry with the last of them
-  record Doubt(long stamp, long fromMillis, long toMillis) {}
+  /// @param micros when the last of them was logged
+  record Doubt(long micros, long fromMillis, long toMillis) {}
 
   private static final String PREFIX = "doubt/";
   private static final long HOUR_MICROS = 1000 * Limits.HOUR;
@@ -29,21 +29,21 @@ final class ClockDoubts {
     this.notes = notes;
   }
 
-  /// Takes the doubts of the entry with `stamp`. `lastStamp` is the entry before.
-  void follow(long lastStamp, long stamp, List<ClockDoubt> doubts) {
-    if (lastStamp / HOUR_MICROS != stamp / HOUR_MICROS) {
+  /// Takes the doubts of an entry that was logged at `micros`, and the one before at `lastMicros`.
+  void follow(long lastMicros, long micros, List<ClockDoubt> doubts) {
+    if (lastMicros / HOUR_MICROS != micros / HOUR_MICROS) {
       notes
           .subMap(PREFIX, PREFIX.replace('/', (char) ('/' + 1)))
           .values()
-          .removeIf(note -> new ByteReader(note).varint() < stamp - KEPT_MICROS);
+          .removeIf(note -> new ByteReader(note).varint() < micros - KEPT_MICROS);
     }
     for (ClockDoubt doubt : doubts) {
       String operator = DeviceKey.operator(doubt.key(), 0);
       String device = DeviceKey.device(doubt.key(), 0);
       Doubt all =
           Objects.requireNonNullElse(
-              of(operator, device), new Doubt(stamp, doubt.fromMillis(), doubt.toMillis()));
-      var note = new ByteWriter(32).varint(stamp);
+              of(operator, device), new Doubt(micros, doubt.fromMillis(), doubt.toMillis()));
+      var note = new ByteWriter(32).varint(micros);
       note.signed(Math.min(all.fromMillis, doubt.fromMillis()));
       note.signed(Math.max(all.toMillis, doubt.toMillis()));
       notes.put(keyOf(operator, device), note.toByteArray());

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.store.StampClock;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.query.DeviceStatus;
@@ -118,18 +119,18 @@ record Dossier(
   }
 
   /// After an entry has mended a straggler. What that changes holds only if all was right before.
-  Dossier mended(long entry, Mending mended, Rules rules) {
+  Dossier mended(long entry, StampClock clock, Mending mended, Rules rules) {
     long millis = mended.timeMillis();
     if (!mended.wasReported()) {
-      return mendedAtOnce(entry, mended, rules);
+      return mendedAtOnce(entry, clock, mended, rules);
     }
     boolean wasAllAmiss = stragglers.size() == 1 && toMillis == millis;
     return wasAllAmiss && !mended.changesVisits()
         ? done().withStays(entry, stays)
-        : lateAt(entry, millis).with(entry, stays, wasAllAmiss ? mended : null, counted);
+        : lateAt(entry, clock, millis).with(entry, stays, wasAllAmiss ? mended : null, counted);
   }
 
-  private Dossier mendedAtOnce(long entry, Mending mended, Rules rules) {
+  private Dossier mendedAtOnce(long entry, StampClock clock, Mending mended, Rules rules) {
     long millis = mended.timeMillis();
     // After a review, the record may have a visit there that the engine lacks.
     boolean mayDiffer =
@@ -138,7 +139,7 @@ record Dossier(
             && stragglers.isEmpty()
             && rules.has(Provision.MENDED_STRAGGLERS_ARE_LATECOMERS);
     Dossier next =
-        mended.changesVisits() || mayDiffer ? lateAt(entry, millis) : alerted(entry, millis);
+        mended.changesVisits() || mayDiffer ? lateAt(entry, clock, millis) : alerted(entry, millis);
     if (next.latecomers.equals(Latecomers.NONE)) {
       return next;
     }
@@ -150,7 +151,7 @@ record Dossier(
   }
 
   /// After an entry with a close call.
-  Dossier closeCall(long entry, CloseCall call) {
+  Dossier closeCall(long entry, StampClock clock, CloseCall call) {
     boolean mayDiffer =
         (mending != null && mending.movesAnOpenStartBy(call.slackMillis()))
             || stays.stream()
@@ -158,17 +159,17 @@ record Dossier(
                     stay ->
                         stay instanceof OpenStay.Adjusted adjusted
                             && Math.abs(adjusted.startShiftMillis()) >= call.slackMillis());
-    return mayDiffer ? lateAt(entry, call.timeMillis()) : this;
+    return mayDiffer ? lateAt(entry, clock, call.timeMillis()) : this;
   }
 
   /// After an entry has shown that late positions change a visit at `millis`.
-  Dossier lateAt(long entry, long millis) {
+  Dossier lateAt(long entry, StampClock clock, long millis) {
     return widened(
         entry,
         Need.REVIEW,
         millis,
         millis,
-        latecomers.and(entry, millis, millis),
+        latecomers.and(clock.micros(entry), millis, millis),
         List.of(),
         progress);
   }

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.CurrentEngine;
@@ -98,16 +99,16 @@ public final class Dossiers {
     if (rules.isBeforeV4()) {
       outcome.amendments().forEach(amendment -> history.amend(stamp, amendment));
     } else {
-      guesses.add(outcome.guesses(), stamp / 1000);
+      guesses.add(outcome.guesses(), history.clock().millis(stamp));
       List<Mending> mended = outcome.mended();
       mended.stream().filter(Dossiers::asksForAnything).forEach(each -> follow(stamp, rules, each));
       for (CloseCall call : outcome.closeCalls()) {
         if (hashes.containsKey(DeviceKey.tableHash(call.key(), 0))) {
-          put(get(call.key()).closeCall(stamp, call));
+          put(get(call.key()).closeCall(stamp, history.clock(), call));
         }
       }
       List<ClockDoubt> doubted = outcome.doubtedClocks();
-      doubts.follow(history.lastStamp(), stamp, doubted);
+      doubts.follow(history.lastMicros(), history.clock().micros(stamp), doubted);
       for (ClockDoubt doubt : doubted) {
         Dossier dossier = get(doubt.key());
         put(dossier.alerted(stamp, dossier.fromMillis()).withoutMending());
@@ -126,7 +127,7 @@ public final class Dossiers {
 
   private void follow(long stamp, Rules rules, Mending mending) {
     if (asksForAnything(mending) || hashes.containsKey(DeviceKey.tableHash(mending.key(), 0))) {
-      put(get(mending.key()).mended(stamp, mending, rules));
+      put(get(mending.key()).mended(stamp, StampClock.in(notes), mending, rules));
     }
   }
 
@@ -170,7 +171,7 @@ public final class Dossiers {
           (rules.has(Provision.UNJUDGED_STRETCHES_HAVE_CAUSES)
                   ? left
                   : Unjudged.withNoCause(found, left.toMillis()))
-              .noteIn(notes, stamp, rules);
+              .noteIn(notes, StampClock.in(notes).millis(stamp), rules);
         }
         put(found.withStays(stamp, found.stays()));
       }
@@ -221,7 +222,7 @@ public final class Dossiers {
         close(alert, amendments, stays.remove(alert.episode()), out);
       }
       if (alert.has(Alert.LATE) && dossier.need() == Dossier.Need.NOTHING) {
-        dossier = dossier.lateAt(stamp, alert.timeMillis());
+        dossier = dossier.lateAt(stamp, StampClock.in(notes), alert.timeMillis());
       }
       dossier =
           isPresumed(alert.flags())
@@ -281,7 +282,7 @@ public final class Dossiers {
   public Ended erase(long stamp, Erasure order, CurrentEngine engine) {
     String operator = order.operator();
     String device = order.device();
-    ErasedPeriod period = ErasedPeriod.loggedAt(order, stamp / 1000);
+    ErasedPeriod period = ErasedPeriod.loggedAt(order, StampClock.in(notes).millis(stamp));
     Unjudged.erase(notes, order);
     new Claims(notes).dropOf(operator);
     if (device == null) {

@@ -123,7 +123,7 @@ record ErasedStretches(List<Hole> holes) {
                     new Hole(
                         each.order().fromMillis(),
                         each.order().endMillis(),
-                        each.stamp() / 1000,
+                        each.clock().millis(each.stamp()),
                         each.judgedMillis(),
                         UNKNOWN,
                         UNKNOWN,

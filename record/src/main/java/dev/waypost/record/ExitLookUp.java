@@ -24,7 +24,7 @@ public final class ExitLookUp {
                 Selection.of(question.operator()).withDevice(question.device()),
                 Math.max(0, question.sinceMillis() - SLACK_MILLIS) * 1000,
                 question.afterMillis());
-    long sinceStamp = Math.max(1, question.sinceMillis()) * 1000;
+    long sinceStamp = history.clock().stampAt(Math.max(1, question.sinceMillis()) * 1000);
     boolean whole =
         history.alerts().wholeAfterStamp(question.operator()) < sinceStamp
             && history.erased().of(DeviceKey.of(question.operator(), question.device()), 0).stream()

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /// Tells the positions that have come late since a device's last review from those that were
 /// overtaken meanwhile, and yet judged in their place.
 ///
-/// @param stamp the first entry that brought any
+/// @param stamp when the first came, in microseconds. No entry that brought any has a lower stamp
 /// @param spans the times of each entry's, or none if the entries are too many
 record Latecomers(long stamp, List<Span> spans) {
   static final Latecomers NONE = new Latecomers(Dossier.NONE, List.of());

@@ -49,9 +49,8 @@ final class RecentAlerts {
 
   /// Reads the log up to an entry, which is no earlier than the last time.
   void follow(long stamp) throws IOException {
-    if (read.stamp() < stamp - GENERATION_MICROS) {
-      startAt(AlertPlace.after(stamp - GENERATION_MICROS));
-    } else if (read.stamp() > newer.fromStamp + GENERATION_MICROS) {
+    long generation = log.clock().stampsIn(GENERATION_MICROS, stamp);
+ if (read.stamp() < stamp - generation) { startAt(AlertPlace.after(stamp - generation)); } else if (read.stamp() > newer.fromStamp + generation) {
       older = newer;
       newer = new Generation(read.stamp());
     }
@@ -94,8 +93,8 @@ final class RecentAlerts {
   /// The zones that a device has gained since a period of its clock, less those that it has left.
   /// Empty if it had an alert in that period, or may have had.
   ///
-  /// @param sinceStamp no alert of that period was logged before this
-  OptionalLong gainedAfter(byte[] key, long fromMillis, long toMillis, long sinceStamp) {
+  /// @param sinceMicros no alert of that period was logged before this
+  OptionalLong gainedAfter(byte[] key, long fromMillis, long toMillis, long sinceMicros) {
     long gained = 0;
     for (Generation each : List.of(older, newer)) {
       for (int i = each.last.get(DeviceKey.tableHash(key, 0));
@@ -108,6 +107,6 @@ final class RecentAlerts {
         }
       }
     }
-    return sinceStamp < older.fromStamp ? OptionalLong.empty() : OptionalLong.of(gained);
+    return log.clock().stampAt(sinceMicros) < older.fromStamp ? OptionalLong.empty() : OptionalLong.of(gained);
   }
 }

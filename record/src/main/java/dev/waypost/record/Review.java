@@ -227,7 +227,7 @@ final class Review {
     // A wild time shows in the track itself.
     boolean isDoubted =
         doubt != null
-            && doubt.stamp() >= read.fromStamp()
+            && archive.history().clock().stampAt(doubt.micros()) >= read.fromStamp()
             && !Times.isWild(doubt.fromMillis(), doubt.toMillis());
     long fromMillis = dossier.fromMillis();
     SavedTrack saved =

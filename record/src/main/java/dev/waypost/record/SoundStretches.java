@@ -101,7 +101,7 @@ final class SoundStretches {
   private static Fault faultOf(ClockDoubts.Doubt doubt, List<SavedRow> sorted) {
     long lastMillis =
         sorted.stream()
-            .filter(row -> row.hasFix() && row.arrivalMillis() <= doubt.stamp() / 1000)
+            .filter(row -> row.hasFix() && row.arrivalMillis() <= doubt.micros() / 1000)
             .mapToLong(SavedRow::timeMillis)
             .reduce(doubt.fromMillis(), Math::max);
     return new Fault(doubt.fromMillis(), Math.min(lastMillis, doubt.toMillis()));

@@ -52,16 +52,16 @@ public record Unjudged(
 
   private static final String PREFIX = "unjudged/";
 
-  /// Notes it as given up by the entry with this stamp, and forgets those of a day before.
-  void noteIn(NavigableMap<String, byte[]> notes, long stamp, Rules rules) {
-    notes.subMap(PREFIX, keyAt(stamp / 1000 - Limits.DAY)).clear();
+  /// Notes it as given up at this time, and forgets those of a day before.
+  void noteIn(NavigableMap<String, byte[]> notes, long millis, Rules rules) {
+    notes.subMap(PREFIX, keyAt(millis - Limits.DAY)).clear();
     if (cause != null && rules.has(Provision.REVIEWS_NAME_BY_DEVICE)) {
-      new GuessNotes(notes).add(this, stamp / 1000);
+      new GuessNotes(notes).add(this, millis);
       return;
     }
     var note = new ByteWriter();
     writeTo(note);
-    notes.put(keyAt(stamp / 1000) + operator + "\n" + device, note.toByteArray());
+    notes.put(keyAt(millis) + operator + "\n" + device, note.toByteArray());
   }
 
   /// As release 0.4.0 notes it.

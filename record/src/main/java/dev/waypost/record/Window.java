@@ -48,7 +48,8 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
       if (stamp <= keptStamp || period.fromMillis() < wholeMillis) {
         // Late rows say nothing of when those came that have been dropped. But none of those was
         // further ahead than this device's clock, whatever the operator's other devices have sent.
-        long cameMillis = keptStamp / 1000 + CLOCK_TOLERANCE_MILLIS;
+        long keptMillis = archive.history().clock().millis(keptStamp);
+ long cameMillis = keptMillis + CLOCK_TOLERANCE_MILLIS;
         long latestMillis = keptStamp == 0 ? wholeMillis : cameMillis + Math.max(lead, shown);
         // What was dropped unread is dated by its arrival, which is too early for a clock that is
         // ahead, and the rows that are left show only roughly by how much.
@@ -57,7 +58,7 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
                 ? CLOCK_TOLERANCE_MILLIS
                 : Math.clamp(shown, 0, CLOCK_TOLERANCE_MILLIS);
         long keptFrom =
-            Math.max(Math.min(wholeMillis, latestMillis), keptStamp / 1000 + shown + roughMillis);
+            Math.max(Math.min(wholeMillis, latestMillis), keptMillis + shown + roughMillis);
         long from = Math.clamp(keptFrom, period.fromMillis(), period.toMillis());
         return new Window(period.between(from, period.toMillis()), keptStamp, true, rows);
       }

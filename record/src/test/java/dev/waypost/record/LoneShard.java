@@ -1,5 +1,7 @@
 package dev.waypost.record;
 
+import dev.waypost.model.ErasedPeriod;
+import dev.waypost.store.StampClock;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,7 +158,7 @@ final class LoneShard implements Reviewer.Host {
     Dossiers.Ended ended = dossiers().erase(stamp, order, engine);
     var logged =
         new Erased.Logged(
-            order, stamp, stamp, Set.copyOf(ended.visits()), Map.of(), ended.judgedMillis());
+            order, stamp, stamp, Set.copyOf(ended.visits()), Map.of(), ended.judgedMillis(), StampClock.PLAIN, ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
     history().setErased(new Erased(List.of(logged)));
   }
 

@@ -153,6 +153,7 @@ public final class AlertLog {
   private volatile Erased erased = Erased.NOTHING;
   private volatile boolean searched;
   private volatile boolean amended;
+ private volatile StampClock clock = StampClock.PLAIN;
 
   /// `newestDropped` is a stamp after which no alert has been dropped.
   AlertLog(
@@ -168,6 +169,14 @@ public final class AlertLog {
 
   public void setDropped(Dropped dropped) {
     this.dropped = dropped;
+  }
+
+  void setClock(StampClock clock) {
+    this.clock = clock;
+  }
+
+  public StampClock clock() {
+    return clock;
   }
 
   void setErased(Erased erased) {

@@ -52,7 +52,7 @@ public final class Echoes {
     isInRun =
         row.timeMillis() == Position.ABSENT
             && !order.overlaps(millis, millis)
-            && Erased.covering(List.of(erasure), row) != null;
+            && Erased.covering(List.of(erasure), row, erasure.stamp() - 1) != null;
     if (isInRun) {
       boolean goesOn =
           found.size() == MOST || (wasInRun && millis - found.getLast().toMillis() < GAP_MILLIS);

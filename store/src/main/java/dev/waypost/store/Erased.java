@@ -29,16 +29,18 @@ public final class Erased {
   ///   by episode, the entry that ended each. Their earlier alerts are hidden, and nothing else is
   /// @param judgedMillis the time of the last position that the device had been judged by when its
   ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
+  /// @param clock the shard's, when it logged the erasure
+  /// @param knownMillis see [ErasedPeriod]
   public record Logged(
       Erasure order,
       long stamp,
       long hiddenStamp,
       Set<String> episodes,
       Map<String, Long> ended,
-      long judgedMillis) {
+      long judgedMillis, StampClock clock, long knownMillis) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
-      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT);
+      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT, StampClock.PLAIN, ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
     }
 
     public boolean isHidden() {
@@ -62,12 +64,27 @@ public final class Erased {
     }
 
     public ErasedPeriod period() {
-      return ErasedPeriod.loggedAt(order, stamp / 1000);
-    }
+      return new ErasedPeriod(order, knownMillis); }
 
     /// See [ErasedPeriod#covers].
     public boolean covers(long firstMillis, long lastMillis, long loggedMillis) {
-      return period().covers(firstMillis, lastMillis, loggedMillis);
+      return period().covers(firstMillis, lastMillis, loggedMillis); }
+
+    /// The same, for what the entry with a stamp logged.
+    public boolean coversAt(long firstMillis, long lastMillis, long entryStamp) {
+      return covers(
+          firstMillis, lastMillis, entryStamp < stamp ? clock.millis(entryStamp) : Long.MAX_VALUE);
+    }
+
+    /// No segment has rows from both sides of an erasure or a set-back, so the end of a row's tells
+    /// what came first, whatever the clocks said.
+    private long cameMillis(PositionCursor row, long segmentLastStamp) {
+      if (row.loggedAtMillis() == Position.ABSENT) {
+        return 0;
+      }
+      return segmentLastStamp < stamp
+          ? clock.correctedMillis(row.loggedAtMillis(), segmentLastStamp)
+          : Long.MAX_VALUE;
     }
   }
 
@@ -119,10 +136,10 @@ public final class Erased {
   }
 
   /// The one of a device's erasures that covers a saved row, if any does.
-  static @Nullable Logged covering(List<Logged> own, PositionCursor row) {
+  static @Nullable Logged covering(List<Logged> own, PositionCursor row, long segmentLastStamp) {
     for (int i = 0; i < own.size(); i++) {
       long millis = PositionArchive.takenAtMillis(row);
-      long logged = row.loggedAtMillis() == Position.ABSENT ? 0 : row.loggedAtMillis();
+      long logged = own.get(i).cameMillis(row, segmentLastStamp);
       if (own.get(i).order.takesRows() && own.get(i).covers(millis, millis, logged)) {
         return own.get(i);
       }

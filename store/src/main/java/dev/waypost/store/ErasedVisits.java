@@ -91,7 +91,7 @@ public final class ErasedVisits {
         from,
         erasure.stamp() - 1,
         (newest, place) -> {
-          if (erasure.covers(newest.firstMillis(), newest.lastMillis(), place.stamp() / 1000)) {
+          if (erasure.coversAt(newest.firstMillis(), newest.lastMillis(), place.stamp())) {
             found.add(
                 new Found(
                     place,
@@ -133,7 +133,7 @@ public final class ErasedVisits {
       Correction newest, Erased.Logged erasure, AlertPlace place) {
     Visit visit = newest.visit();
     return newest.kind() != Correction.Kind.STANDS
-            || erasure.covers(visit.enteredAtMillis(), visit.endMillis(), place.stamp() / 1000)
+            || erasure.coversAt(visit.enteredAtMillis(), visit.endMillis(), place.stamp())
         ? List.of()
         : List.of(visit.enteredAtMillis(), visit.endMillis());
   }

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 /// thread at a time.
 ///
 /// ```
-/// piece = blob device key | varint start of its segment | blob bits
+/// piece = blob device key | varint start of its segment | varint its end | blob bits
 /// ```
 public final class GatheredTracks implements AutoCloseable {
   /// An operator's rows that were saved after a stamp and by a time, and that pass a test.
   public record Saved(
       String operator, long sinceStamp, long throughMillis, Predicate<PositionCursor> counts) {}
 
-  private record Piece(long afterStamp, CodedTrack coded) {}
+  private record Piece(long afterStamp, long lastStamp, CodedTrack coded) {}
 
   private final PositionArchive archive;
   private final Function<String, @Nullable Selection> periods;
@@ -71,12 +71,12 @@ public final class GatheredTracks implements AutoCloseable {
 
   /// Reads one more segment, or returns false if all have been read.
   public boolean readSegment() throws IOException {
-    if (readStamp / 1000 > saved.throughMillis) {
+    if (archive.clock().millis(readStamp) > saved.throughMillis) {
       return false;
     }
     readStamp =
         archive.readSegment(
-            readStamp, saved.operator(), slots, stamp -> coded -> sift(new Piece(stamp, coded)));
+            readStamp, saved.operator(), slots, (after, last) -> coded -> sift(new Piece(after, last, coded)));
     return true;
   }
 
@@ -129,7 +129,7 @@ public final class GatheredTracks implements AutoCloseable {
     }
     if (hasEvent[0] || within.getCount() > 0) {
       record.clear();
-      record.blob(coded.key()).varint(piece.afterStamp);
+      record.blob(coded.key()).varint(piece.afterStamp).varint(piece.lastStamp);
       record.blob(coded.bits(), coded.offset(), coded.length());
       piles.add(DeviceKey.slot(DeviceKey.hash(coded.key(), 0)), record);
     }
@@ -144,9 +144,9 @@ public final class GatheredTracks implements AutoCloseable {
         decoded,
         () -> {
           for (PositionCursor row = decoded.cursor(); row.next(); ) {
-            if (row.loggedAtMillis() <= saved.throughMillis
+            if (archive.clock().correctedMillis(row.loggedAtMillis(), piece.lastStamp) <= saved.throughMillis
                 && saved.counts.test(row)
-                && Erased.covering(erasures, row) == null) {
+                && Erased.covering(erasures, row, piece.lastStamp) == null) {
               taker.accept(row);
             }
           }
@@ -171,13 +171,14 @@ public final class GatheredTracks implements AutoCloseable {
     for (ByteReader in = piles.read(slot); in.hasMore(); ) {
       byte[] key = in.blob();
       long afterStamp = in.varint();
+long lastStamp = in.varint();
       int length = in.count();
       var coded =
           new CodedTrack(CodedTrack.rankOf(key, 0), key, in.array(), in.skip(length), length);
       tracks
           .computeIfAbsent(DeviceKey.device(key, 0), Track::new)
           .pieces
-          .add(new Piece(afterStamp, coded));
+          .add(new Piece(afterStamp, lastStamp, coded));
     }
     return List.copyOf(tracks.values());
   }

@@ -21,8 +21,8 @@ public record LastPresumed(String operator, String device, long millis) {
   /// Among the alerts of the selection's devices that were logged in its period.
   public static @Nullable LastPresumed in(AlertLog log, SlotRange slots, Selection selection)
       throws IOException {
-    var search = new Search(slots, selection);
-    var from = new AlertPlace(selection.fromMillis() * 1000, 0, 0);
+    var search = new Search(slots, selection, log.clock());
+    var from = new AlertPlace(log.clock().stampAt(selection.fromMillis() * 1000), 0, 0);
     log.forEachPart(
         from.stamp(),
         records ->
@@ -42,18 +42,18 @@ public record LastPresumed(String operator, String device, long millis) {
 
   private static final class Search implements AlertRecords.Visitor {
     private final SlotRange slots;
-    private final Selection selection;
+    private final Selection selection; private final StampClock clock;
     private int seen;
     private @Nullable LastPresumed found;
 
-    Search(SlotRange slots, Selection selection) {
+    Search(SlotRange slots, Selection selection, StampClock clock) { this.clock = clock;
       this.slots = slots;
       this.selection = selection;
     }
 
     @Override
     public boolean visit(AlertRecords.Stored record) {
-      long millis = record.stamp() / 1000;
+      long millis = clock.millis(record.stamp());
       if (millis >= selection.toMillis() || seen++ == MOST_RECORDS) {
         return false;
       }

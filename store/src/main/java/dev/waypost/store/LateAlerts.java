@@ -35,7 +35,7 @@ public final class LateAlerts {
     Segment<AlertHead> segment = view.segments().get(number);
     Selection period =
         Selection.of(Selection.ALL_OPERATORS)
-            .between(Long.MIN_VALUE, segment.id().lastStamp() / 1000 - lateMillis);
+            .between(Long.MIN_VALUE, log.clock().millis(segment.id().lastStamp()) - lateMillis);
     if (segment.id().mayOverlap(period)) {
       var _ = log.forEachPart(segment, 0, records -> read(records, period, reader));
     }
@@ -62,7 +62,7 @@ public final class LateAlerts {
   }
 
   private boolean read(AlertRecords.Stored record, Consumer<Mention> reader) {
-    long loggedMillis = record.stamp() / 1000;
+    long loggedMillis = log.clock().millis(record.stamp());
     var group = AlertCursor.over(record.bytes());
     if (group.next() && group.isAttachment()) {
       Correction version = Correction.at(group);

@@ -39,6 +39,7 @@ public final class PositionArchive {
   private final SegmentSeries<PositionHead> series;
   private final SegmentReads reads;
   private volatile Erased erased = Erased.NOTHING;
+ private volatile StampClock clock = StampClock.PLAIN;
 
   PositionArchive(SegmentSeries<PositionHead> series, SegmentReads reads) {
     this.series = series;
@@ -47,6 +48,14 @@ public final class PositionArchive {
 
   Erased erased() {
     return erased;
+  }
+
+  StampClock clock() {
+    return clock;
+  }
+
+  void setClock(StampClock clock) {
+    this.clock = clock;
   }
 
   void setErased(Erased erased) {
@@ -140,18 +149,21 @@ public final class PositionArchive {
         .reduce(0, Math::max);
   }
 
+  /// Chooses a visitor for the part of a segment that lies between two stamps.
+  interface PartVisitors {
+    CodedTrack.Visitor of(long afterStamp, long lastStamp);
+  }
+
   /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last
-  /// stamp, or `Long.MAX_VALUE` for the head. `visitors` are chosen by where a part of it starts.
-  long readSegment(
-      long afterStamp, String operator, SlotRange slots, LongFunction<CodedTrack.Visitor> visitors)
+  /// stamp, or `Long.MAX_VALUE` for the head. 
+  long readSegment(long afterStamp, String operator, SlotRange slots, PartVisitors visitors)
       throws IOException {
     try (var _ = series.lease()) {
       return readLeased(afterStamp, operator, slots, visitors);
     }
   }
 
-  private long readLeased(
-      long afterStamp, String operator, SlotRange slots, LongFunction<CodedTrack.Visitor> visitors)
+  private long readLeased(long afterStamp, String operator, SlotRange slots, PartVisitors visitors)
       throws IOException {
     SegmentSeries.View<PositionHead> view = series.view();
     long from = CodedTrack.firstRankOf(slots.from());
@@ -160,15 +172,15 @@ public final class PositionArchive {
       if (segment.id().lastStamp() > afterStamp) {
         reads.forEach(
             segment,
-            head -> head.forEach(operator, from, to, visitors.apply(segment.id().afterStamp())),
+            head -> head.forEach(operator, from, to, visitors.of(segment.id().afterStamp(), segment.id().lastStamp())),
             part ->
                 part.lastStamp() <= afterStamp
                     || PositionSegment.forEach(
-                        part.pages(), operator, from, to, visitors.apply(part.afterStamp())));
+                        part.pages(), operator, from, to, visitors.of(part.afterStamp(), part.lastStamp())));
         return segment.id().lastStamp();
       }
     }
-    view.head().forEach(operator, from, to, visitors.apply(view.headAfterStamp()));
+    view.head().forEach(operator, from, to, visitors.of(view.headAfterStamp(), Long.MAX_VALUE));
     return Long.MAX_VALUE;
   }
 
@@ -229,10 +241,10 @@ public final class PositionArchive {
           try {
             return reads.forEach(
                 segment,
-                head -> !scan.enter(id.afterStamp()) || scan.head(head),
+                head -> !scan.enter(id.afterStamp(), id.lastStamp()) || scan.head(head),
                 part ->
                     part.lastStamp() < sinceStamp
-                        || !scan.enter(part.afterStamp())
+                        || !scan.enter(part.afterStamp(), part.lastStamp())
                         || scan.file(part.pages()));
           } catch (DamagedSegmentException e) {
             if (id.isArchived() && scan.passesOverLostObjects) {
@@ -246,7 +258,7 @@ public final class PositionArchive {
         .forEach(segments, reader)) {
       return scan.place(from.last());
     }
-    return scan.enter(view.headAfterStamp()) && !scan.head(view.head()) ? scan.place(true) : null;
+    return scan.enter(view.headAfterStamp(), Long.MAX_VALUE) && !scan.head(view.head()) ? scan.place(true) : null;
   }
 
   /// Reads the block with the device's track, or else the directory.
@@ -270,6 +282,7 @@ public final class PositionArchive {
     private final Predicate<PositionCursor> taker;
     private final PositionWriter decoded = new PositionWriter();
     private long afterStamp;
+ private long lastStamp;
     private final TrackCodec codec = new TrackCodec(0);
     private String operator = "";
     private byte @Nullable [] key;
@@ -286,8 +299,7 @@ public final class PositionArchive {
     }
 
     /// Moves on to the segment that starts there, and says whether any of it is still to be read.
-    boolean enter(long segmentAfterStamp) {
-      afterStamp = segmentAfterStamp;
+    boolean enter(long segmentAfterStamp, long segmentLastStamp) { afterStamp = segmentAfterStamp; lastStamp = segmentLastStamp;
       codec.moveTo(afterStamp);
       return from.last() ? afterStamp == from.afterStamp() : afterStamp >= from.afterStamp();
     }
@@ -297,7 +309,7 @@ public final class PositionArchive {
       operator = "";
       rank = 0;
       rowsAtRank = 0;
-      return enter(segment.afterStamp());
+      return enter(segment.afterStamp(), segment.lastStamp());
     }
 
     boolean head(PositionHead head) throws IOException {
@@ -364,7 +376,7 @@ public final class PositionArchive {
     private boolean takeDecoded(int readBefore, List<Erased.Logged> erasures) {
       for (PositionCursor row = decoded.cursor(); row.next(); rowsAtRank++) {
         if (rowsAtRank >= readBefore
-            && Erased.covering(erasures, row) == null
+            && Erased.covering(erasures, row, lastStamp) == null
             && !taker.test(row)) {
           return false;
         }

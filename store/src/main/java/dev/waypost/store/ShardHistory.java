@@ -56,6 +56,7 @@ public final class ShardHistory {
   private final Spools spools;
   private final Purge purge;
   private volatile Erased erased = Erased.NOTHING;
+  private volatile StampClock clock = StampClock.PLAIN;
   private volatile Purge.Progress purged;
   private volatile Manifest saved;
 
@@ -188,8 +189,22 @@ public final class ShardHistory {
     alerts.setErased(erased);
   }
 
-  public Erased erased() {
-    return erased;
+  public Erased erased() { return erased; }
+
+  /// Dates the entries from now on. For a new set-back, [#cut] first.
+  public void setClock(StampClock clock) {
+    this.clock = clock;
+    positions.setClock(clock);
+    alerts.setClock(clock);
+  }
+
+  public StampClock clock() {
+    return clock;
+  }
+
+  /// When the last entry was logged.
+  public long lastMicros() {
+    return clock.micros(lastStamp);
   }
 
   /// Whether the checkpoint on disk lists no file that holds anything of an erasure.
@@ -336,13 +351,14 @@ public final class ShardHistory {
       alertHead.setIndexed();
     }
     alertHead.append(stamp, groups, 0, groupsLength);
+ long micros = clock.micros(stamp);
     if (context == null) {
       positionSeries
           .view()
           .head()
-          .append(Arrival.of(stamp), 0, rows, positionSeries.writesAtOnce());
+          .append(Arrival.of(micros), 0, rows, positionSeries.writesAtOnce());
     } else {
-      appendWithEvents(Arrival.of(stamp, context.editMillis(), context.rules()), rows, context);
+      appendWithEvents(Arrival.of(micros, context.editMillis(), context.rules()), rows, context);
     }
     lastStamp = stamp;
     if (groupsLength > 0) {
@@ -395,7 +411,7 @@ public final class ShardHistory {
     var imported = new PositionWriter(2 * rows.length);
     for (var row = PositionCursor.over(rows); row.next(); ) {
       if (slots().contains(row.slot())) {
-        imported.addImported(row, stamp / 1000, catalogVersion);
+        imported.addImported(row, clock.millis(stamp), catalogVersion);
         newestPositionStamp = stamp;
       }
     }

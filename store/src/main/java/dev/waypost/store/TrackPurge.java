@@ -42,7 +42,7 @@ final class TrackPurge {
         device == null ? CodedTrack.RANKS : rank + 1,
         track -> {
           List<Erased.Logged> own = erased.of(track.key(), 0);
-          return forEachRow(track, row -> Erased.covering(own, row) == null);
+          return forEachRow(track, row -> Erased.covering(own, row, part.lastStamp()) == null);
         });
   }
 
@@ -74,7 +74,7 @@ final class TrackPurge {
         other -> {
           List<Erased.Logged> own = erased.of(other.key(), 0);
           return Arrays.equals(other.key(), track.key())
-              || forEachRow(other, row -> Erased.covering(own, row) != null);
+              || forEachRow(other, row -> Erased.covering(own, row, part.lastStamp()) != null);
         });
   }
 
@@ -117,7 +117,7 @@ final class TrackPurge {
     }
 
     boolean take(PositionCursor row) {
-      if (Erased.covering(own, row) != null) {
+      if (Erased.covering(own, row, part.lastStamp()) != null) {
         blanksOwed++;
         return true;
       }

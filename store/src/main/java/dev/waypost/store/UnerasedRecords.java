@@ -127,7 +127,7 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
   /// It hashes no episode, of which a device may have millions.
   private static boolean coversAll(Erased.Logged erasure, Stored record, AlertItems item) {
     while (item.next()) {
-      if (!erasure.covers(item.sinceMillis(), item.timeMillis(), record.stamp() / 1000)) {
+      if (!erasure.coversAt(item.sinceMillis(), item.timeMillis(), record.stamp())) {
         return false;
       }
     }
@@ -145,7 +145,7 @@ record UnerasedRecords(AlertRecords source, Erased erased) implements AlertRecor
         .anyMatch(
             each ->
                 each.episodes().contains(episode)
-                    || each.covers(firstMillis, lastMillis, record.stamp() / 1000));
+                    || each.coversAt(firstMillis, lastMillis, record.stamp()));
   }
 
   @Override

@@ -61,8 +61,7 @@ final class Archiver {
     attended = shard;
     try {
       if (policy.archive() != null) {
-        long dueStamp = dueStamp(policy);
-        String place = BucketArchive.placeOf(policy.archive(), clusterId);
+        long dueStamp = history.clock().stampAt(dueMicros(policy)); String place = BucketArchive.placeOf(policy.archive(), clusterId);
         if (!archiving.localThrough(dueStamp).isEmpty()) {
           note(place);
 
@@ -108,14 +107,15 @@ final class Archiver {
 
   double lagSeconds() {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
-    long dueStamp = policy.archive() == null ? 0 : dueStamp(policy);
-    return shards.local().stream()
-        .flatMap(shard -> shard.history().archiving().localThrough(dueStamp).stream())
-        .mapToDouble(segment -> (dueStamp - segment.lastStamp()) / 1e6)
+    long dueMicros = policy.archive() == null ? 0 : dueMicros(policy); return shards.local().stream().mapToDouble(shard -> lagMicros(shard.history(), dueMicros) / 1e6).reduce(0, Math::max); }
+
+  private static long lagMicros(ShardHistory history, long dueMicros) {
+    return history.archiving().localThrough(history.clock().stampAt(dueMicros)).stream()
+        .mapToLong(segment -> dueMicros - history.clock().micros(segment.lastStamp()))
         .reduce(0, Math::max);
   }
 
-  private long dueStamp(RetentionPolicy policy) {
+  private long dueMicros(RetentionPolicy policy) {
     long nowMillis = clockMillis.getAsLong();
     return 1000 * (nowMillis - 1000 * Math.min(policy.keepLocal().toSeconds(), nowMillis / 1000));
   }

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.archive;
 
+import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.query.Scatter;
@@ -36,10 +37,11 @@ final class Orphans {
 
   private Retention byAge(Shard shard) {
     RetentionPolicy policy = RetentionPolicy.in(control.refresh());
-    long nowStamp = sureTime.surely(shard.history().lastStamp());
+    long nowMicros = sureTime.surely(shard.history().lastMicros());
+ StampClock clock = sureTime.agingClock(shard.history());
     return new Retention(
-        Expiry.ago(nowStamp, policy.positionsS(), 1),
-        Expiry.ago(nowStamp, policy.alertsS(), 1),
+        clock.stampAt(Expiry.ago(nowMicros, policy.positionsS(), 1)),
+        clock.stampAt(Expiry.ago(nowMicros, policy.alertsS(), 1)),
         0,
         Map.of());
   }

@@ -182,7 +182,16 @@ public final class Erasures {
     owned.forEach(shard -> attend(shard, withForgotten(open, shard, view)));
     shedding.round(open.stream().map(Erasure::id).toList());
     if (!open.isEmpty() && owned.stream().anyMatch(shard -> shard.slots().from() == 0)) {
-      settle(open.stream().filter(order -> !isRestored(view, order)).toList());
+      settle(open.stream().filter(order -> !isRestored(view, order)).toList()); }
+    owned.stream().filter(shard -> shard.slots().from() == 0).forEach(shard -> redate(shard, view)); }
+
+  /// Gives the orders the dates that a shard has for them, which differ after a wrong clock.
+  private void redate(Shard shard, ControlView view) {
+    for (Erased.Logged logged : shard.history().erased().all()) {
+      Erasure order = logged.order();
+      if (view.get(ErasureOrders.ALL, order.id()).filter(row -> !row.equals(order)).isPresent()) {
+        control.put(ErasureOrders.ALL, order.id(), order);
+      }
     }
   }
 

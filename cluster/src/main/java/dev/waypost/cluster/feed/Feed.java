@@ -74,7 +74,9 @@ public final class Feed {
 
   private static final String LAST_STAMP = "feed.last-stamp/1";
 
-  private final AlertSignals signals = new AlertSignals();
+  private static final String STAMP_AT = "feed.stamp-at/1";
+
+ private final AlertSignals signals = new AlertSignals();
   private final ShardPort port;
   private final ShardFeeds shards;
   private final ReadTurns turns;
@@ -97,7 +99,12 @@ public final class Feed {
     shards = new ShardFeeds(port, signals, turns);
     port.serve(
         LAST_STAMP, (history, _) -> new ByteWriter().varint(history.lastStamp()).toByteArray());
-  }
+    port.serve(
+        STAMP_AT,
+        (history, micros) ->
+            new ByteWriter()
+                .varint(history.clock().stampAt(new ByteReader(micros).varint()))
+                .toByteArray()); }
 
   /// Up to `limit` alerts of an operator, or of all if null. If there are none it waits for some,
   /// up to `wait`. A reader that waits gets alerts without the delay of confirming that there are
@@ -316,7 +323,31 @@ public final class Feed {
     if (parsed.runCount() > SPARE_RUNS + 2 * ranges(SlotRange.ALL).size()) {
       throw new MalformedException("this cursor is not of this cluster's alert feed");
     }
-    return FeedCursor.isToken(cursor) ? restores.admit(parsed) : parsed.on(restores.branch());
+    if (FeedCursor.isToken(cursor)) {
+      return restores.admit(parsed);
+    }
+    return (cursor.equals("start") ? parsed : byShardsClocks(parsed, slots)).on(restores.branch());
+  }
+
+  /// Moves a cursor that is a time on, in the shards whose stamps were then ahead of it. The reader
+  /// misses nothing if one does not answer.
+  private FeedCursor byShardsClocks(FeedCursor time, SlotRange slots) throws InterruptedException {
+    long micros = time.runs(slots).getFirst().place().stamp();
+    byte[] question = new ByteWriter().varint(micros).toByteArray();
+    try (var _ = turns.toAsk(FINDING_THE_END)) {
+      List<CompletableFuture<Shards.Answer>> asked =
+          ranges(slots).stream()
+              .map(shard -> port.ask(shard.from(), STAMP_AT, Shards.Freshness.COMMITTED, question, FULL_PATIENCE))
+              .toList();
+      FeedCursor cursor = time;
+      for (CompletableFuture<Shards.Answer> each : asked) {
+        Shards.Answer answer = each.exceptionally(_ -> null).join();
+        if (answer != null && stampIn(answer) > micros) {
+          cursor = cursor.with(answer.slots(), AlertPlace.after(stampIn(answer) - 1));
+        }
+      }
+      return cursor;
+    }
   }
 
   private List<SlotRange> ranges(SlotRange slots) {

@@ -122,12 +122,13 @@ public final class Owner implements Ownership {
     slots = ledger.slots();
     catalogVersion = ledger.isEmpty() ? node.catalog().leastVersion() : ledger.catalogVersion();
     rules = shard.withEngine(ShardEngine::rules);
-    clock = new LogClock(ledger.stamp(), shard.notes(), owners.clockAtStart(), System.nanoTime());
+    long lastMicros = shard.history().clock().micros(ledger.stamp());
+ clock = new LogClock(lastMicros, shard.notes(), owners.clockAtStart(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());
     queue = scheduler.queue();
-    long outMillis = System.currentTimeMillis() - ledger.stamp() / 1000;
+    long outMillis = System.currentTimeMillis() - lastMicros / 1000;
     if (!ledger.isEmpty() && outMillis > Holdup.GRACE.toMillis()) {
       // The last entries may have left some rows behind.
       Duration out =

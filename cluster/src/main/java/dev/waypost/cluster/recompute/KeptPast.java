@@ -15,6 +15,9 @@ public record KeptPast(long historyFromMillis, long zonesFromMillis, long throug
   static final Method<String, KeptPast> METHOD =
       new Method<>("kept-past/1", String.class, KeptPast.class);
 
+  /// A time that is further ahead than this is from a wrong clock.
+  static final long MOST_AHEAD_MILLIS = 60_000;
+
   static KeptPast of(Shard shard, String operator) {
     var dropped = new DroppedPeriods(shard.history(), shard.notes());
     return new KeptPast(
@@ -22,11 +25,12 @@ public record KeptPast(long historyFromMillis, long zonesFromMillis, long throug
             dropped.completeFromMillis(SegmentId.Kind.POSITIONS, operator),
             dropped.completeFromMillis(SegmentId.Kind.ALERTS, operator)),
         shard.zones().wholeFromMillis(operator),
-        shard.withEngine(
-            _ ->
-                Math.max(
-                    shard.ledger().stamp() / 1000,
-                    shard.zones().editTimeMillis(shard.catalogVersion()))));
+        shard.withEngine(_ -> throughMillis(shard))); }
+
+  private static long throughMillis(Shard shard) {
+    long nowMillis = shard.history().lastMicros() / 1000;
+    long editMillis = shard.zones().editTimeMillis(shard.catalogVersion());
+    return editMillis - nowMillis > MOST_AHEAD_MILLIS ? nowMillis : Math.max(nowMillis, editMillis);
   }
 
   KeptPast and(KeptPast other) {

@@ -31,7 +31,7 @@ public final class Recomputations implements AutoCloseable {
   public static final String TABLE_NAME = Job.TABLE.name();
 
   private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final Duration KEPT = Duration.ofDays(7);
+  
 
   /// An erasure that was ordered this long before a job may still have reached a shard after it.
   private static final Duration ERASURE_SPREAD = Duration.ofMinutes(1);
@@ -59,7 +59,8 @@ public final class Recomputations implements AutoCloseable {
   private final Differences differences;
   private final Chore working;
   private final Chore overseeing;
-  private volatile boolean closed;
+  private final JobAges ages = new JobAges(() -> System.nanoTime() / 1_000_000);
+ private volatile boolean closed;
 
   public Recomputations(Shards shards, Control control, ReadTurns turns, Path scratchFolder) {
     this.control = control;
@@ -94,12 +95,12 @@ public final class Recomputations implements AutoCloseable {
     }
   }
 
-  private void oversee() throws IOException {
+  private void oversee() throws IOException { ages.keepOnly(control.view().list(Job.TABLE).keySet());
     for (Shard shard : scatter.shards().local()) {
       if (shard.isOwner() && shard.slots().contains(0)) {
         Chore.each(
             control.view().list(Job.TABLE).values(),
-            job -> oversee(job, shard.ledger().stamp() / 1000));
+            job -> oversee(job, shard.history().lastMicros() / 1000));
       }
     }
   }
@@ -110,7 +111,7 @@ public final class Recomputations implements AutoCloseable {
       if (!next.equals(job)) {
         control.update(Job.TABLE, job.id(), row -> row.map(now -> now.equals(job) ? next : now));
       }
-    } else if (nowMillis - job.order().throughMillis() > KEPT.toMillis()) {
+    } else if (ages.isOver(job.id(), nowMillis - job.order().throughMillis())) {
       control.update(Job.TABLE, job.id(), row -> row.filter(Job::isUnderWay));
     }
   }

@@ -143,6 +143,9 @@ final class ShardWork implements AutoCloseable {
   }
 
   private @Nullable String objection() {
+    if (order.throughMillis() - nowMillis() > 2 * KeptPast.MOST_AHEAD_MILLIS) {
+      return "some nodes' clocks were ahead when it began; begin another once they are right";
+    }
     return shard.catalogVersion() < order.catalogVersion()
             && nowMillis() > order.throughMillis() + CATALOG_WAIT_MILLIS
         ? "the cluster lacks the zone edits that it began with"
@@ -150,7 +153,7 @@ final class ShardWork implements AutoCloseable {
   }
 
   private long nowMillis() {
-    return shard.ledger().stamp() / 1000;
+    return shard.history().lastMicros() / 1000;
   }
 
   private ShardReport preview() throws Exception {

@@ -47,7 +47,7 @@ final class Unsaved {
     ByteReader in = new ByteReader(question);
     long sinceMicros = in.varint();
     Place from = DroppedHistory.placeOf(shard.history(), sinceMicros - SLACK_MICROS);
-    long expiredMillis = shard.history().positions().oldestStamp() / 1000;
+    long expiredMillis = shard.history().clock().millis(shard.history().positions().oldestStamp());
     byte[] rows = in.blob();
     Map<Selection, Set<Fix>> lacking = new HashMap<>();
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.store.StampClock;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -70,7 +71,8 @@ public final class DroppedHistory {
     ShardHistory history =
         ShardHistory.open(
             ShardState.segments(folder, objects), slots(), preamble.manifest(), Runnable::run);
-    long number = 0;
+    long sinceMicros = StampClock.in(preamble.notes()).micros(stamp);
+ long number = 0;
     // No one read gives both events and imported rows.
     for (boolean imported : new boolean[] {false, true}) {
       Selection all = Selection.of(Selection.ALL_OPERATORS).withEvents(!imported);
@@ -78,12 +80,12 @@ public final class DroppedHistory {
         PositionArchive.Page page = history.positions().read(all, slots(), next, PAGE_ROWS);
         taker.take(
             number++,
-            new DroppedRows.Lot(stamp, page.rows())
+            new DroppedRows.Lot(sinceMicros, page.rows())
                 .with(
                     row ->
                         row.isImported() == imported
                             && row.event() != ClusterEvent.RECLASSIFIED
-                            && row.loggedAtMillis() >= stamp / 1000));
+                            && row.loggedAtMillis() >= sinceMicros / 1000));
         next = page.next();
       }
     }

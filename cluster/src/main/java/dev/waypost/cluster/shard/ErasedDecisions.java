@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 /// spans it.
 final class ErasedDecisions {
   private final Erased erased;
-  private final long loggedMillis;
+  private final long stamp;
   private final AlertWriter alerts;
   private final Set<String> approached = new TreeSet<>();
 
@@ -35,7 +35,7 @@ final class ErasedDecisions {
   ErasedDecisions(Erased erased, long stamp, AlertWriter alerts) {
     this.erased = erased;
     this.alerts = alerts;
-    loggedMillis = stamp / 1000;
+    this.stamp = stamp;
     for (AlertCursor group = alerts.cursor(); group.next(); ) {
       for (Erased.Logged erasure : erased.of(group.array(), group.offset())) {
         if (group.isAttachment()) {
@@ -123,13 +123,13 @@ final class ErasedDecisions {
   }
 
   private boolean covers(Erased.Logged erasure, AlertItems item) {
-    return erasure.covers(item.sinceMillis(), item.timeMillis(), loggedMillis);
+    return erasure.coversAt(item.sinceMillis(), item.timeMillis(), stamp);
   }
 
   private boolean covers(List<Erased.Logged> own, Correction version) {
     return version.kind() != Correction.Kind.ERASED
         && own.stream()
             .anyMatch(
-                each -> each.covers(version.firstMillis(), version.lastMillis(), loggedMillis));
+                each -> each.coversAt(version.firstMillis(), version.lastMillis(), stamp));
   }
 }

@@ -1,5 +1,7 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.model.ErasedPeriod;
+import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// erasure/ID             the order | varint stamp | varint hidden stamp | text last episode announced
 ///                        | optionally: signed judged time | the place up to which visits are announced
+///                        | after that, if a clock was wrong: signed time of the order as given | the clock
 /// erased-visits/ID/...   text episode*, until they have left the files
 /// erased-stays/ID/STAMP  text episode*, of the stays that the entry with that stamp ended
 /// erasure-ahead/ID       empty, while the device has an open stay that may yet reach the period
@@ -36,16 +39,16 @@ final class ErasureBook {
   private static final String AHEAD = "erasure-ahead/";
 
   /// How far an erasure has come. See [Erased.Logged].
+  ///
+  /// @param givenMillis the order's own date, which may since have turned out to be ahead
   record Step(
       Erasure order,
       long stamp,
       long hiddenStamp,
       String announced,
       long judgedMillis,
-      AlertPlace place) {
-    static Step first(Erasure order, long stamp) {
-      return new Step(order, stamp, 0, "", Position.ABSENT, AlertPlace.START);
-    }
+      AlertPlace place, long givenMillis, StampClock clock) {
+    static Step first(Erasure order, long stamp, StampClock clock) { return new Step(order, stamp, 0, "", Position.ABSENT, AlertPlace.START, order.orderedMillis(), clock); }
 
     static @Nullable Step in(Map<String, byte[]> notes, String id) {
       byte[] note = notes.get(ERASURES + id);
@@ -53,31 +56,39 @@ final class ErasureBook {
     }
 
     Step judgedUpTo(long millis) {
-      return new Step(order, stamp, hiddenStamp, announced, millis, place);
-    }
+      return new Step(order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock); }
 
     Step announcedUpTo(String episode, AlertPlace next, long hidden) {
-      return new Step(order, stamp, hidden, episode, judgedMillis, next);
+      return new Step(order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock); }
+
+    /// An order was given before any later set-back of the clocks.
+    Step datedBy(StampClock present) {
+      Erasure dated = order.orderedAt(present.correctedMillis(givenMillis, stamp));
+      return new Step(dated, stamp, hiddenStamp, announced, judgedMillis, place, givenMillis, clock);
+    }
+
+    long knownMillis() {
+      return ErasedPeriod.loggedAt(order.orderedAt(givenMillis), clock.millis(stamp)).knownMillis();
     }
 
     private static Step fromBytes(byte[] note) {
       var in = new ByteReader(note);
-      return new Step(
-          Erasure.readFrom(in),
+      Erasure order = Erasure.readFrom(in);
+ return new Step(order,
           in.varint(),
           in.varint(),
           in.text(),
           in.hasMore() ? in.signed() : Position.ABSENT,
-          in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START);
+          in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START, in.hasMore() ? in.signed() : order.orderedMillis(), in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN);
     }
 
     private byte[] toBytes() {
       var out = new ByteWriter();
       order.writeTo(out);
       out.varint(stamp).varint(hiddenStamp).text(announced);
-      if (judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) {
-        place.writeTo(out.signed(judgedMillis));
-      }
+      boolean isDated = givenMillis != order.orderedMillis() || !clock.equals(StampClock.PLAIN);
+ if (isDated || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) { place.writeTo(out.signed(judgedMillis)); }
+ if (isDated) { clock.writeTo(out.signed(givenMillis)); }
       return out.toByteArray();
     }
   }
@@ -103,6 +114,12 @@ final class ErasureBook {
   void put(Step step) {
     notes.put(ERASURES + step.order.id(), step.toBytes());
     changed.add(step.order.id());
+  }
+
+  void redate(StampClock clock) {
+    for (String id : idsUnder(ERASURES)) {
+      put(requireNonNull(get(id)).datedBy(clock));
+    }
   }
 
   void addVisits(String id, String name, Collection<String> episodes) {
@@ -161,7 +178,7 @@ final class ErasureBook {
                     note,
                     episode -> ended.put(episode, Long.valueOf(key.substring(stays.length())))));
     return new Erased.Logged(
-        step.order, step.stamp, step.hiddenStamp, episodes, ended, step.judgedMillis);
+        step.order, step.stamp, step.hiddenStamp, episodes, ended, step.judgedMillis, step.clock, step.knownMillis());
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

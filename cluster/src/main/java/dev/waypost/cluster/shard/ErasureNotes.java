@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -89,7 +90,7 @@ public final class ErasureNotes {
     for (Command command : entry.commands()) {
       switch (command) {
         case Command.Erase(Erasure order) when book.get(order.id()) == null ->
-            begin(Step.first(order, stamp), (CurrentEngine) engine, dossiers);
+            begin(Step.first(noLaterThanNow(order, stamp, entry), stamp, history.clock()), (CurrentEngine) engine, dossiers);
         case Command.EraseVisits visits -> announce(stamp, visits, alerts);
         case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
             announce(stamp, id, page, dossiers, alerts);
@@ -105,6 +106,22 @@ public final class ErasureNotes {
     }
     var all = new ErasedArrivals.Rows(entry, rows);
     return isBetweenSteps ? arrivals.sift(all) : all;
+  }
+
+  /// An order that a wrong clock has dated ahead would drop the positions that are yet to be taken.
+  private Erasure noLaterThanNow(Erasure order, long stamp, Entry entry) {
+    long micros = history.clock().micros(stamp);
+    return entry.rules().has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM)
+            && order.takesRows()
+            && order.orderedMillis() > (micros + StampClock.TOLERATED_MICROS) / 1000
+        ? order.orderedAt(micros / 1000)
+        : order;
+  }
+
+  /// To be called when the history has another clock.
+  void redate() {
+    book.redate(history.clock());
+    publishChanges();
   }
 
   private List<Erasure> ordersOf(byte[] key) {

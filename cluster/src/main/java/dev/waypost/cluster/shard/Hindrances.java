@@ -63,10 +63,10 @@ final class Hindrances {
   ///
   /// @param behind the operators whose work the engine had put off, which stops their waits too
   Map<String, Hindrance> follow(
-      long lastStamp, long stamp, Entry entry, Collection<String> behind) {
+      long lastMicros, long micros, Entry entry, Collection<String> behind) {
     WaitTime waits = entry.waits();
-    long nowMillis = stamp / 1000;
-    long shortMillis = lastStamp == 0 ? 0 : nowMillis - lastStamp / 1000 - waits.elapsedMillis();
+    long nowMillis = micros / 1000;
+    long shortMillis = lastMicros == 0 ? 0 : nowMillis - lastMicros / 1000 - waits.elapsedMillis();
     long lostMillis =
         entry.rules().has(Provision.WAITS_FOLLOW_STAMPS)
             ? Math.max(0, shortMillis)

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.store.StampClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
@@ -122,7 +123,8 @@ public final class ShardState {
             generations.zonesAt(ledger.isEmpty() ? Long.MAX_VALUE : ledger.catalogVersion()));
     notes = new ConcurrentSkipListMap<>(saved);
     hindrances = new Hindrances(notes);
-    erasures = new ErasureNotes(notes, history);
+    history.setClock(StampClock.in(notes));
+ erasures = new ErasureNotes(notes, history);
     dossiers = new Dossiers(notes, ledger.slots());
     claims = new Claims(notes);
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
@@ -174,8 +176,7 @@ public final class ShardState {
   /// Judges and stores the rows, then carries out every command but a split. Returns whether the
   /// entry needs a checkpoint.
   boolean apply(Entry logged, PositionBatch rows) throws IOException {
-    judging.dropAudited();
-    long stamp = stampOf(logged);
+    judging.dropAudited(); followClock(logged); long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     boolean canBeStored = canBeStored(entry);
     int generation = ledger.isEmpty() ? 0 : generation();
@@ -191,7 +192,7 @@ public final class ShardState {
     takeRecomputing(stamp, left.entry());
     Set<String> behind = engine.operatorsBehind();
     Map<String, Hindrance> hindered =
-        entry.rules().isBeforeV4() ? null : hindrances.follow(ledger.stamp(), stamp, entry, behind);
+        entry.rules().isBeforeV4() ? null : hindrances.follow(micros(ledger.stamp()), micros(stamp), entry, behind);
     Outcome outcome = judging.judge(entry, left.entry().tick(), left.rows(), alerts);
     var context = contextOf(entry, hindered, outcome.reclassifications());
     keepResults(stamp, left.rows(), outcome, verdictsOf(entry), context);
@@ -254,12 +255,10 @@ public final class ShardState {
   /// after the last such entry comes [#withNotes].
   void store(Entry logged, PositionBatch rows, Finding found) throws IOException {
     if (found.afterStamp() != ledger.stamp()) {
-      throw new IOException("a save has no entry after " + ledger);
-    }
-    long stamp = stampOf(logged);
+      throw new IOException("a save has no entry after " + ledger); } followClock(logged); long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     importRows(stamp, entry);
-    var hindered = hindrances.follow(ledger.stamp(), stamp, entry, found.behind());
+    var hindered = hindrances.follow(micros(ledger.stamp()), micros(stamp), entry, found.behind());
     var context = contextOf(entry, hindered, found.reclassified());
     history.append(stamp, rows, found.alerts(), found.alerts().length, context);
     var _ = finish(stamp, entry);
@@ -276,11 +275,29 @@ public final class ShardState {
   private Entry stamped(Entry entry, long stamp) {
     return ledger.stamp() == 0 || !entry.rules().has(Provision.WAITS_FOLLOW_STAMPS)
         ? entry
-        : entry.with(StampedWaits.of(entry.waits(), stamp / 1000 - ledger.stamp() / 1000, notes));
+        : entry.with(StampedWaits.of(entry.waits(), millis(stamp) - millis(ledger.stamp()), notes));
+  }
+
+  private void followClock(Entry next) {
+    StampClock clock = history.clock().next(ledger.stamp(), next.wallMicros());
+    if (!clock.equals(history.clock()) && next.rules().has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM)) {
+      history.cut();
+      history.setClock(clock);
+      clock.noteIn(notes);
+      erasures.redate();
+    }
   }
 
   private long stampOf(Entry next) {
-    return Math.max(ledger.stamp() + 1, next.wallMicros());
+    return Math.max(ledger.stamp() + 1, history.clock().stampAt(next.wallMicros()));
+  }
+
+  private long micros(long stamp) {
+    return history.clock().micros(stamp);
+  }
+
+  private long millis(long stamp) {
+    return history.clock().millis(stamp);
   }
 
   /// Carries out the commands that need no engine, and returns whether they need a checkpoint.
@@ -321,7 +338,7 @@ public final class ShardState {
     for (RuntimeException fault : outcome.faults()) {
       LOG.error("Shard {} failed to judge a position", ledger.slots(), fault);
     }
-    new GuessNotes(notes).expire(ledger.stamp() / 1000, stamp / 1000);
+    new GuessNotes(notes).expire(millis(ledger.stamp()), millis(stamp));
     dossiers.follow(
         stamp,
         engine().rules(),

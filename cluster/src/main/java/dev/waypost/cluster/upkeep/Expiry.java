@@ -1,5 +1,8 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.model.Provision;
+import dev.waypost.cluster.control.Level;
+import dev.waypost.store.StampClock;
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
@@ -55,7 +58,7 @@ public final class Expiry {
   private final SureTime sureTime;
   private final Overflows overflows;
   private final Steadiness steadiness = new Steadiness(ClockReading.ofOwn());
-  private final long startStamp = System.currentTimeMillis() * 1000;
+  private final long startNanos = System.nanoTime();
 
   Expiry(Shards shards, Control control, SureTime sureTime, Undelivered undelivered) {
     this.sureTime = sureTime;
@@ -130,18 +133,34 @@ public final class Expiry {
   void applyTo(Shard shard) throws IOException {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
     ShardHistory history = shard.history();
-    double share = shareOf(shard);
+    followClock(shard);
+ double share = shareOf(shard);
     history.setPacking(packing(policy, share, history));
     if (isDue(shard, policy) && isDue(shard, confirmedPolicy())) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
       shard.tick().join();
-      long now = Math.min(System.currentTimeMillis() * 1000, history.lastStamp());
+      long now = Math.min(System.currentTimeMillis() * 1000, history.lastMicros());
       Retention order = withSinks(shard, order(confirmedPolicy(), shard, now));
       shard.putNotes(DroppedAlerts.notesBefore(shard, order));
       shard.putNotes(new DroppedPeriods(history, shard.notes()).notesBefore(order));
       KeptAmendments.retain(shard, order);
     } else if (history.needsRepacking()) {
       shard.checkpoint().join();
+    }
+  }
+
+  /// An idle shard learns from an entry that the clocks have been set back. It then logs one now
+  /// and then, so that no pause passes for the leap that undoes a set-back.
+  private void followClock(Shard shard) {
+    ShardHistory history = shard.history();
+    long sinceMicros = System.currentTimeMillis() * 1000 - history.lastMicros();
+    boolean isSetBack =
+        sinceMicros < -StampClock.TOLERATED_MICROS
+            && Level.rules(control.view()).has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM);
+    if (isSetBack
+        || (sinceMicros > StampClock.TOLERATED_MICROS
+            && history.clock().isAhead(history.lastStamp()))) {
+      var _ = shard.tick();
     }
   }
 
@@ -178,43 +197,47 @@ public final class Expiry {
         Stream.of(policy.positionsS(), policy.alertsS())
             .filter(Objects::nonNull)
             .mapToLong(seconds -> TimeUnit.SECONDS.toMicros(seconds) / SEGMENTS_PER_AGE)
+.map(micros -> history.clock().stampsIn(micros, history.lastStamp()))
             .min()
             .orElse(Packing.UNLIMITED.spanMicros()),
         narrows);
   }
 
-  private Retention order(RetentionPolicy policy, Shard shard, long nowStamp) {
+  private Retention order(RetentionPolicy policy, Shard shard, long nowMicros) {
     ShardHistory history = shard.history();
-    Excess bySize =
-        policy.maxBytes() == null
+    StampClock clock = history.clock();
+ Excess bySize = policy.maxBytes() == null
             ? Excess.NONE
-            : overflows.of(shard, policy.maxBytes()).endingBy(nowStamp - NEWEST_MICROS);
-    long positions =
-        Math.max(bySize.positionsThroughStamp(), expiredBy(nowStamp, policy.positionsS()));
-    long alerts = Math.max(bySize.alertsThroughStamp(), expiredBy(nowStamp, policy.alertsS()));
+            : overflows.of(shard, policy.maxBytes()).endingBy(clock.stampAt(nowMicros - NEWEST_MICROS));
+    
     DoubtfulStamps doubts = DoubtfulStamps.in(shard.notes());
+ StampClock aging = sureTime.agingClock(history);
     return new Retention(
-        through(history, POSITIONS, doubts.surelyBy(positions)),
-        through(history, ALERTS, doubts.surelyBy(alerts)),
-        cutBefore(policy, startStamp, nowStamp),
-        Map.of());
+        through(history, POSITIONS, Math.max(doubts.surelyBy(bySize.positionsThroughStamp()), aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.positionsS()))))),
+        through(history, ALERTS, Math.max(doubts.surelyBy(bySize.alertsThroughStamp()), aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.alertsS()))))),
+        clock.stampAt(cutBefore(policy, startMicros(nowMicros), nowMicros)), Map.of());
   }
 
-  private long expiredBy(long nowStamp, @Nullable Long ageS) {
+  /// When this node started, by today's clock.
+  private long startMicros(long nowMicros) {
+    return nowMicros - (System.nanoTime() - startNanos) / 1000;
+  }
+
+  private long expiredBy(long nowMicros, @Nullable Long ageS) {
     return ageS != null && steadiness.vouchesFor(Duration.ofSeconds(ageS), ClockReading.ofOwn())
-        ? ago(sureTime.surely(nowStamp), ageS, 1)
+        ? ago(sureTime.surely(nowMicros), ageS, 1)
         : 0;
   }
 
-  /// Segments that began before this stamp are to be finished. A node that has just started leaves
+  /// Segments that began before this time are to be finished. A node that has just started leaves
   /// those alone that no limit concerns yet.
-  static long cutBefore(RetentionPolicy policy, long startStamp, long nowStamp) {
-    long tooLong = nowStamp - LONGEST_SEGMENT_MICROS;
+  static long cutBefore(RetentionPolicy policy, long startMicros, long nowMicros) {
+    long tooLong = nowMicros - LONGEST_SEGMENT_MICROS;
     return Math.max(
-        tooLong > startStamp ? tooLong : 0,
+        tooLong > startMicros ? tooLong : 0,
         Math.max(
-            ago(nowStamp, policy.positionsS(), SEGMENTS_PER_AGE),
-            ago(nowStamp, policy.alertsS(), SEGMENTS_PER_AGE)));
+            ago(nowMicros, policy.positionsS(), SEGMENTS_PER_AGE),
+            ago(nowMicros, policy.alertsS(), SEGMENTS_PER_AGE)));
   }
 
   /// The end of the last segment of a kind that has expired, by `stamp` or before: a spool stays
@@ -227,10 +250,10 @@ public final class Expiry {
         .reduce(0, Math::max);
   }
 
-  public static long ago(long nowStamp, @Nullable Long seconds, int divisor) {
+  public static long ago(long nowMicros, @Nullable Long seconds, int divisor) {
     return seconds == null
         ? 0
-        : Math.max(0, nowStamp - TimeUnit.SECONDS.toMicros(seconds) / divisor);
+        : Math.max(0, nowMicros - TimeUnit.SECONDS.toMicros(seconds) / divisor);
   }
 
   private Retention withSinks(Shard shard, Retention order) throws IOException {

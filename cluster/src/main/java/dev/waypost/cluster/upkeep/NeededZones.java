@@ -1,5 +1,6 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Peers;
@@ -80,10 +81,10 @@ public final class NeededZones {
       var _ = shard.tick();
       return new ByteWriter().varint(0).varint(0).toByteArray();
     }
-    ExpiringTimes times = shard.history().expiring();
+    ExpiringTimes times = shard.history().expiring(); StampClock clock = shard.history().clock();
     return new ByteWriter()
-        .varint(times.keptAfterStamp() / 1000)
-        .varint(times.droppedThroughStamp(SegmentId.Kind.ALERTS) / 1000)
+        .varint(clock.millis(times.keptAfterStamp()))
+        .varint(clock.millis(times.droppedThroughStamp(SegmentId.Kind.ALERTS)))
         .toByteArray();
   }
 

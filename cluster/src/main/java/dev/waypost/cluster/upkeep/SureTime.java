@@ -1,5 +1,7 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
@@ -60,9 +62,14 @@ public final class SureTime implements Doubts.Source {
     return this;
   }
 
-  /// The earlier of a log's stamp and the sure time.
-  public long surely(long nowStamp) {
-    return Math.min(nowStamp, read().sureMillis * 1000);
+  /// The earlier of a log's time and the sure time.
+  public long surely(long nowMicros) { return Math.min(nowMicros, read().sureMillis * 1000); }
+
+  /// The clock by which a shard's history ages. While the nodes' clocks are not believed, they may
+  /// have been set back by mistake, which must make nothing older.
+  public StampClock agingClock(ShardHistory history) {
+    Reading now = read();
+    return now.sureMillis == now.clockMillis ? history.clock() : StampClock.PLAIN;
   }
 
   private synchronized Reading read() {

@@ -1,5 +1,6 @@
 package dev.waypost.cluster.upkeep;
 
+import dev.waypost.store.ShardHistory;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
@@ -33,7 +34,7 @@ final class TrackerClocks {
         QUESTION,
         Shards.Freshness.CURRENT,
         (shard, now) ->
-            Json.write(voteOf(shard.history().positions(), Json.read(now, Long.class))));
+            Json.write(voteOf(shard.history(), Json.read(now, Long.class))));
   }
 
   /// It takes most of them, since some trackers of any large fleet are a whole hour off. It blocks.
@@ -46,9 +47,9 @@ final class TrackerClocks {
         > votes.stream().mapToLong(Vote::devices).sum();
   }
 
-  private static Vote voteOf(PositionArchive positions, long nowMillis) throws IOException {
+  private static Vote voteOf(ShardHistory history, long nowMillis) throws IOException {
     var tally = new Tally(nowMillis);
-    positions.forEachLiveSince((nowMillis - RECENT_MILLIS) * 1000, tally::take);
+    history.positions().forEachLiveSince(history.clock().stampAt((nowMillis - RECENT_MILLIS) * 1000), tally::take);
     return tally.vote();
   }
 

@@ -231,8 +231,9 @@ final class VanShard {
   /// As an owner logs them.
   void send(List<Position> positions) throws IOException {
     var rows = new PositionWriter();
-    positions.forEach(rows::add);
-    applySifted(entryOf(List.of(), rows));
+    positions.forEach(rows::add); send(rows); }
+
+ void send(PositionWriter rows) throws IOException { applySifted(entryOf(List.of(), rows));
   }
 
   /// An owner sifts what it logs.
@@ -264,7 +265,7 @@ final class VanShard {
     nowMillis += 1000;
     var waits =
         new WaitTime(
-            shard.ledger().isEmpty() ? 0 : nowMillis - shard.ledger().stamp() / 1000,
+            shard.ledger().isEmpty() ? 0 : Math.max(0, nowMillis - history().lastMicros() / 1000),
             Map.of(),
             refusesBacklog ? Set.of(OPERATOR) : Set.of());
     var bytes = new ByteWriter();

@@ -339,7 +339,7 @@ final class ShardDelivery {
           roughly && lane.isGettingOn() && lane.reachedStamp() > 0
               ? lane.reachedStamp()
               : lane.oldestWaitingStamp();
-      long lagMillis = Math.max(0, nowMillis - stamp / 1000);
+      long lagMillis = Math.max(0, nowMillis - shard.history().clock().millis(stamp));
       return new Outlet.Status(lagMillis / 1000.0, lane.error(), saved.slots().size());
     } catch (IOException e) {
       return new Outlet.Status(lane.busyFor().toMillis() / 1000.0, e.getMessage(), 0);
