@@ -51,7 +51,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Operator {{ $labels.operator }} is near its limit {{ $labels.limit }}."
+          summary: "Operator {{ or $labels.operator \"(named only to the admin key)\" }} is near its limit {{ $labels.limit }}."
       - alert: WaypostDiskFilling
         expr: waypost_disk_free_bytes - waypost_disk_reserve_bytes < 0.1 * waypost_disk_total_bytes
         for: 5m
@@ -75,7 +75,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Sink {{ $labels.sink }} of {{ $labels.operator }} is behind. `waypost sinks list` shows its error."
+          summary: "Sink {{ $labels.sink }} is behind. `waypost sinks list` shows its error."
       - alert: WaypostBackupOld
         expr: >-
           min(waypost_backup_age_seconds)

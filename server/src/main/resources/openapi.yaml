@@ -1223,7 +1223,8 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: The node's metrics, for Prometheus
-      security: []
+      description: They name operators only to the admin key.
+      security: [{}, { key: [] }]
       responses:
         "200": { description: The text exposition format., content: { text/plain: { schema: { type: string } } } }
 components:

@@ -57,7 +57,7 @@ class ErasingArchiveTest {
         var nodes = new InProcessNodes(folder, 1)) {
       archiveAVisitOf("van", nodes);
       var reopenings = new AtomicInteger();
-      nodes.first().erasures().attach(_ -> reopenings.incrementAndGet(), List.of());
+      nodes.first().erasures().attach((_, _) -> {}, _ -> reopenings.incrementAndGet(), List.of());
       proxy.setFaults(_ -> Fault.IS_DOWN);
 
       order("1", "van", nodes);

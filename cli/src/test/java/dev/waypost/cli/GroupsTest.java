@@ -2,20 +2,31 @@ package dev.waypost.cli;
 
 import static dev.waypost.cli.InProcessNodes.assertRefused;
 import static dev.waypost.cli.InProcessNodes.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.waypost.client.AlertFeed;
+import dev.waypost.client.ClientOptions;
 import dev.waypost.client.HttpApi;
+import dev.waypost.client.WaypostClient;
+import dev.waypost.cluster.Node;
+import dev.waypost.cluster.doubt.DoubtedErasures;
+import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.model.Alert;
+import dev.waypost.model.Erasure;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -177,8 +188,114 @@ class GroupsTest {
         .noneMatch(key -> key.startsWith("member") && key.contains("anna"));
   }
 
+  @Test
+  void aRestoreKeepsTheSpellsThatBeganAfterAnErasure() throws Exception {
+    nodes.call("PUT", "groups/parked", "{'devices': ['van']}");
+    erase("{'device': 'van'}");
+    nodes.call("PUT", "groups/parked", "{'devices': ['van']}");
+    nodes.park("van");
+    await().until(() -> devices("alerts").size() == 1);
+    nodes.call("PUT", "groups/parked", "{'devices': []}");
+
+    restore(backUp(), null);
+
+    assertThat(devices("alerts?group=parked")).containsExactly("van");
+  }
+
+  @Test
+  void aRestoreTakesOutADeviceThatWasErasedSinceAndSuspendsKeys() throws Exception {
+    nodes.call("PUT", "groups/parked", "{'devices': ['anna', 'jan']}");
+    String key = nodes.call("POST", "keys", "{}").path("key").asText();
+    Path saved = backUp();
+    erase("{'device': 'anna'}");
+    Path list =
+        Files.writeString(
+            folder.resolve("list"), nodes.get("erasures").at("/erasures/0").toString());
+
+    restore(saved, list);
+
+    assertThat(nodes.get("groups/parked").path("devices").toString()).isEqualTo("[\"jan\"]");
+    assertThat(nodes.ownerOf("anna").notes().keySet()).noneMatch(note -> note.contains("anna"));
+    var options = ClientOptions.of(nodes.url(), key).withPatience(Duration.ofMillis(100));
+    try (var own = WaypostClient.connect(options)) {
+      assertRefused(503, "confirm keys", () -> own.http().get("/v1/groups"));
+    }
+  }
+
+  @Test
+  void aRepeatOfAnErasureLeavesTheGroupsThatItsDeviceHasJoinedSince() throws IOException {
+    Node node = nodes.first();
+    var order =
+        new Erasure("1", "acme", "van", Long.MIN_VALUE, Long.MAX_VALUE, System.currentTimeMillis());
+    nodes.call("PUT", "groups/parked", "{'devices': ['van']}");
+    node.erasures().order(order, "", node.control());
+    assertThat(nodes.get("groups/parked").path("devices")).isEmpty();
+    nodes.call("PUT", "groups/parked", "{'devices': ['van']}");
+
+    node.erasures().order(order, "", node.control());
+
+    assertThat(nodes.get("groups/parked").path("devices")).hasSize(1);
+  }
+
+  @Test
+  void anOperatorWithManyGroupsIsErasedAndItsMembersLeaveTheFiles() throws IOException {
+    String name = "g".repeat(250);
+    for (int group = 0; group < 45; group++) {
+      nodes.call(
+          "PUT", "groups/" + name + group, "{'devices': [" + ids(300, "'Kowalska-%d'", ",") + "]}");
+    }
+
+    awaitDone(nodes.call("DELETE", "operators/acme", ""));
+
+    assertThat(nodes.first().control().view().list(DeviceGroups.HEADS)).isEmpty();
+    nodes.close();
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allSatisfy(
+              file ->
+                  assertThat(Files.readString(file, ISO_8859_1).contains("Kowalska"))
+                      .as(file.toString())
+                      .isFalse());
+    }
+  }
+
+  @Test
+  void groupsAndMalformedMessagesCannotBeReadWhileAnErasureIsInDoubt() throws IOException {
+    nodes.call("PUT", "groups/parked", "{'devices': ['van']}");
+    nodes
+        .first()
+        .control()
+        .put(
+            DoubtedErasures.TABLE,
+            "1",
+            new Erasure("1", "acme", null, Long.MIN_VALUE, Long.MAX_VALUE, 1));
+
+    try (var client = nodes.impatientClient()) {
+      for (String path : List.of("groups", "groups/parked", "malformed")) {
+        assertRefused(
+            503, "confirm erasures", () -> client.http().get("/v1/" + path + "?operator=acme"));
+      }
+    }
+  }
+
+  private Path backUp() {
+    Path saved = folder.resolve("saved");
+    assertThat(nodes.run("backup", saved.toString()).exitCode()).isZero();
+    return saved;
+  }
+
+  private void restore(Path saved, @Nullable Path erasures) throws Exception {
+    nodes.close();
+    nodes = new InProcessNodes(folder.resolve("restored"), 1, new FolderStore(saved), erasures);
+    await().until(() -> nodes.get("erasures/count").path("erasing").asInt() == 0);
+  }
+
   private void erase(String body) throws IOException {
-    String id = nodes.call("POST", "erasures", body).path("id").asText();
+    awaitDone(nodes.call("POST", "erasures", body));
+  }
+
+  private void awaitDone(JsonNode erasure) {
+    String id = erasure.path("id").asText();
     await().until(() -> nodes.get("erasures/" + id).path("state").asText().equals("done"));
   }
 

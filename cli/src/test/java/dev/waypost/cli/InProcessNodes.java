@@ -67,6 +67,11 @@ final class InProcessNodes implements AutoCloseable {
 
   /// @param backup what to restore, which as many nodes took
   InProcessNodes(Path root, int count, @Nullable ObjectStore backup) throws Exception {
+    this(root, count, backup, null);
+  }
+
+  InProcessNodes(Path root, int count, @Nullable ObjectStore backup, @Nullable Path erasures)
+      throws Exception {
     // With fewer, the cluster would split them.
     int shards = 3 * count;
     int port = FreePorts.find(count * Address.PORTS);
@@ -78,7 +83,7 @@ final class InProcessNodes implements AutoCloseable {
     for (Address own : all) {
       var config =
           new NodeConfig(
-              own, own, all, secret, "", count, shards, PATIENCE, backup, null, null, false);
+              own, own, all, secret, "", count, shards, PATIENCE, backup, erasures, null, false);
       starts.add(() -> start(root.resolve("node-" + own.port()), config));
     }
     try (var threads = Executors.newCachedThreadPool()) {
@@ -270,5 +275,6 @@ final class InProcessNodes implements AutoCloseable {
   @Override
   public void close() {
     parts.forEach(part -> assertThatCode(part::close).doesNotThrowAnyException());
+    parts.clear();
   }
 }

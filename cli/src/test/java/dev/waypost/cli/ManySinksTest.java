@@ -47,7 +47,17 @@ class ManySinksTest {
       List<JsonNode> statuses = nodes.getOfAll("sinks").findValues("status");
       assertThat(statuses).hasSize(QUIET + 1).noneMatch(status -> status.has("partial"));
       assertThat(statuses).filteredOn(status -> status.get("lag_s").asDouble() > 0).hasSize(1);
-      assertThat(metricsOf(nodes).lines().filter(line -> line.startsWith("waypost_sink_")))
+      assertThat(metricsOf(nodes))
+          .contains("waypost_sink_lag_seconds{sink=\"s7\"} 0.0")
+          .doesNotContain("operator=");
+      assertThat(nodes.clientOf("acme").http().get("/metrics")).doesNotContain("operator=");
+      assertThat(
+              nodes
+                  .client()
+                  .http()
+                  .get("/metrics")
+                  .lines()
+                  .filter(line -> line.startsWith("waypost_sink_")))
           .hasSize(3 * (QUIET + 1))
           .contains(
               "waypost_sink_delivered_total" + SEVENTH_IS_ZERO,

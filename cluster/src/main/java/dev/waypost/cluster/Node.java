@@ -141,7 +141,15 @@ public final class Node implements AutoCloseable {
     erasures =
         new Erasures(
             peers(),
-            new Leftovers(stateFolder(), raft(), shards, exports, control(), archive, erasedZones));
+            new Leftovers(
+                stateFolder(),
+                raft(),
+                shards,
+                exports,
+                control(),
+                archive,
+                erasedZones,
+                foothold.control().newErasure()));
     shards.start();
     var unconfirmed = foothold.doubts().add(Doubt.HISTORY, new UnconfirmedHistory(stateFolder()));
     parts.add(

@@ -181,6 +181,7 @@ class ErasureIT {
                 .start()
                 .awaitServing();
         var client = WaypostClient.connect(cluster.clientOptions().withPatience(PATIENCE))) {
+      Waits.confirm(cluster, "keys", folder);
       assertHistoryIs(kept, client.http());
       assertThat(get(client.http(), "operators").findValuesAsText("name")).containsExactly("vans");
       for (String id : get(client.http(), "erasures").findValuesAsText("id")) {

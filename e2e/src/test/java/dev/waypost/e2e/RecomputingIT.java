@@ -187,6 +187,7 @@ class RecomputingIT {
                 .start()
                 .awaitServing();
         var client = WaypostClient.connect(cluster.clientOptions().withPatience(PATIENCE))) {
+      Waits.confirm(cluster, "keys", folder);
       shell.use(cluster).lines("waypost recompute apply " + id);
       shell.lines("waypost send --history " + csv("history.csv", history));
       shell.lines("waypost send --wait " + csv("late.csv", secondLate));

@@ -81,6 +81,9 @@ class StorageIT {
                 .awaitServing();
         var client = WaypostClient.connect(ClientOptions.of(cluster.urls(), key))) {
       assertThat(shell.use(cluster).lines(EVERYTHING)).isEqualTo(before);
+      assertThat(shell.run("waypost positions --patience 1 --key " + key).err())
+          .contains("waypost cluster confirm keys");
+      Waits.confirm(cluster, "keys", folder);
       assertThat(shell.lines("waypost sinks list"))
           .singleElement()
           .asString()

@@ -293,7 +293,10 @@ class StoredDataIT {
   }
 
   private static LocalCluster restore(Path parent, String name) throws Exception {
-    return start(parent.resolve(name), List.of("--restore", parent.resolve("backup").toString()));
+    LocalCluster node =
+        start(parent.resolve(name), List.of("--restore", parent.resolve("backup").toString()));
+    Waits.confirm(node, "keys", parent);
+    return node;
   }
 
   private static LocalCluster start(Path folder, List<String> arguments) throws Exception {

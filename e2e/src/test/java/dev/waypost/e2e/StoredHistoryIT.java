@@ -50,6 +50,7 @@ class StoredHistoryIT {
             .withNodeArguments(_ -> restore)
             .start()
             .awaitServing()) {
+      Waits.confirm(node, "keys", folder);
       shell.export("WAYPOST_URL", node.urls());
       assertThat(shell.start(ANSWERS).output()).isEqualTo(shell.read("backed-up"));
     }

@@ -197,7 +197,8 @@ class WaitsIT {
     await().atMost(PATIENCE).until(() -> !holds("truck"));
   }
 
-  @Test void aClusterThatMayBeACopyDeletesNothingFromTheArchiveUnasked() throws Exception {
+  @Test
+  void aClusterThatMayBeACopyDeletesNothingFromTheArchiveUnasked() throws Exception {
     assumeTrue(System.getenv("WEED") != null, "it needs SeaweedFS");
     try (var store = new FaultyStore(folder.resolve("store"))) {
       cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 1, 1);

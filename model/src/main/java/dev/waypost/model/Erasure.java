@@ -24,6 +24,11 @@ public record Erasure(
     return Math.min(toMillis, orderedMillis);
   }
 
+  /// Whether it names no period.
+  public boolean isWhole() {
+    return fromMillis == Long.MIN_VALUE && toMillis == Long.MAX_VALUE;
+  }
+
   /// Whether any of the time from `firstMillis` to `lastMillis` is in the period.
   public boolean overlaps(long firstMillis, long lastMillis) {
     return firstMillis < toMillis && lastMillis >= fromMillis;

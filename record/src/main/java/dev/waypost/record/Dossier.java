@@ -1,6 +1,5 @@
 package dev.waypost.record;
 
-import dev.waypost.store.StampClock;
 import static java.util.stream.Collectors.toSet;
 
 import dev.waypost.engine.query.DeviceStatus;
@@ -14,6 +13,7 @@ import dev.waypost.model.LateStretch.Spot;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
+import dev.waypost.store.StampClock;
 import dev.waypost.store.Visit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

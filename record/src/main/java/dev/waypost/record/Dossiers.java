@@ -1,6 +1,5 @@
 package dev.waypost.record;
 
-import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.CurrentEngine;
@@ -26,6 +25,7 @@ import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Correction;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import dev.waypost.store.Visit;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;

@@ -14,19 +14,20 @@ record Present(
     Dossier dossier,
     @Nullable DeviceStatus status,
     @Nullable FilterState filter,
-    long stamp, long nowMillis, long catalogVersion,
+    long stamp,
+    long nowMillis,
+    long catalogVersion,
     ClockDoubts.@Nullable Doubt doubt,
     boolean hasRetention,
     boolean isEnd) {
   private static final long NO_PLACE = -1;
 
-  
-
   /// As it would be if the device's clock were sound, and the engine had only misjudged that
   /// stretch.
   Present overruling(ClockDoubts.Doubt mistake) {
     Dossier wider = dossier.spanning(mistake.fromMillis(), mistake.toMillis());
-    return new Present(wider, status, filter, stamp, nowMillis, catalogVersion, null, hasRetention, isEnd);
+    return new Present(
+        wider, status, filter, stamp, nowMillis, catalogVersion, null, hasRetention, isEnd);
   }
 
   /// That of a track which goes on to the present.

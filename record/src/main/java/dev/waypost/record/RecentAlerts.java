@@ -50,7 +50,9 @@ final class RecentAlerts {
   /// Reads the log up to an entry, which is no earlier than the last time.
   void follow(long stamp) throws IOException {
     long generation = log.clock().stampsIn(GENERATION_MICROS, stamp);
- if (read.stamp() < stamp - generation) { startAt(AlertPlace.after(stamp - generation)); } else if (read.stamp() > newer.fromStamp + generation) {
+    if (read.stamp() < stamp - generation) {
+      startAt(AlertPlace.after(stamp - generation));
+    } else if (read.stamp() > newer.fromStamp + generation) {
       older = newer;
       newer = new Generation(read.stamp());
     }
@@ -107,6 +109,8 @@ final class RecentAlerts {
         }
       }
     }
-    return log.clock().stampAt(sinceMicros) < older.fromStamp ? OptionalLong.empty() : OptionalLong.of(gained);
+    return log.clock().stampAt(sinceMicros) < older.fromStamp
+        ? OptionalLong.empty()
+        : OptionalLong.of(gained);
   }
 }

@@ -175,7 +175,8 @@ public final class Reviewer {
       return Optional.empty();
     }
     if (!dossier.hasNews(present.status())) {
-      if (present.nowMillis() - host.archive().history().clock().millis(dossier.stamp()) > Limits.DAY
+      if (present.nowMillis() - host.archive().history().clock().millis(dossier.stamp())
+              > Limits.DAY
           && !Dossier.diverge(dossier.stays())) {
         return Optional.of(
             new Result(Outcome.DISMISSED, ReviewVerdict.of(dossier.done(), List.of())));
@@ -310,7 +311,9 @@ public final class Reviewer {
         host.dossiers().get(device.operator, device.device),
         now.engine.device(device.operator, device.device).orElse(null),
         now.engine.filter(device.operator, device.device).orElse(null),
-        now.stamp, host.archive().history().clock().millis(now.stamp), now.catalogVersion,
+        now.stamp,
+        host.archive().history().clock().millis(now.stamp),
+        now.catalogVersion,
         host.dossiers().doubts.of(device.operator, device.device),
         host.hasRetention(),
         now.isEnd);

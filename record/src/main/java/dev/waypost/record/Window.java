@@ -49,7 +49,7 @@ record Window(Selection period, long fromStamp, boolean isLongest, List<SavedRow
         // Late rows say nothing of when those came that have been dropped. But none of those was
         // further ahead than this device's clock, whatever the operator's other devices have sent.
         long keptMillis = archive.history().clock().millis(keptStamp);
- long cameMillis = keptMillis + CLOCK_TOLERANCE_MILLIS;
+        long cameMillis = keptMillis + CLOCK_TOLERANCE_MILLIS;
         long latestMillis = keptStamp == 0 ? wholeMillis : cameMillis + Math.max(lead, shown);
         // What was dropped unread is dated by its arrival, which is too early for a clock that is
         // ahead, and the rows that are left show only roughly by how much.

@@ -1,7 +1,5 @@
 package dev.waypost.record;
 
-import dev.waypost.model.ErasedPeriod;
-import dev.waypost.store.StampClock;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
@@ -30,6 +29,7 @@ import dev.waypost.store.Erased;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import dev.waypost.store.Visit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -158,7 +158,14 @@ final class LoneShard implements Reviewer.Host {
     Dossiers.Ended ended = dossiers().erase(stamp, order, engine);
     var logged =
         new Erased.Logged(
-            order, stamp, stamp, Set.copyOf(ended.visits()), Map.of(), ended.judgedMillis(), StampClock.PLAIN, ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
+            order,
+            stamp,
+            stamp,
+            Set.copyOf(ended.visits()),
+            Map.of(),
+            ended.judgedMillis(),
+            StampClock.PLAIN,
+            ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
     history().setErased(new Erased(List.of(logged)));
   }
 

@@ -5,6 +5,7 @@ import dev.waypost.cluster.catalog.EditRescue;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.delay.Holdup;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.group.GroupKeeper;
 import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.identity.NotRestored;
@@ -232,25 +233,23 @@ public final class Server implements AutoCloseable {
     new GroupsApi(node.control(), groups, groupMemory, node.shares().limits()).addTo(routes);
     new TrackerApi(ingest, node.catalog()::agreedMillis, node.stateFolder(), malformed, registry)
         .addTo(routes);
-    new MalformedApi(malformedCopies).addTo(routes);
+    new MalformedApi(malformedCopies, new DoubtedErasures(node.control())).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
     new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
     new StorageApi(node).addTo(routes);
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
-    new ErasuresApi(node, operatorRemoval, names, groups).addTo(routes);
+    new ErasuresApi(node, operatorRemoval, names).addTo(routes);
     node.erasures()
         .attach(
-            order -> {
-              sinks.readAgain(order.operator(), order.device());
-              groups.forget(order);
-            },
-            List.of(malformedCopies::erase, groups::erase));
+            groups::forget,
+            order -> sinks.readAgain(order.operator(), order.device()),
+            List.of(malformedCopies::erase));
     new ClusterApi(node.admin()).addTo(routes);
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries(), node.control(), names).addTo(routes);
     new LimitsApi(node.shares(), node.usage(), groupMemory, names).addTo(routes);
     new KeysApi(keys).addTo(routes);
-    new HealthApi(node, sinks::metrics).addTo(routes);
+    new HealthApi(node, keys, sinks::metrics).addTo(routes);
     new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());
 
     Gauge.builder("waypost.requests.held.bytes", budget, Budget::heldBytes)

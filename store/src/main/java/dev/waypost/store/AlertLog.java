@@ -153,7 +153,7 @@ public final class AlertLog {
   private volatile Erased erased = Erased.NOTHING;
   private volatile boolean searched;
   private volatile boolean amended;
- private volatile StampClock clock = StampClock.PLAIN;
+  private volatile StampClock clock = StampClock.PLAIN;
 
   /// `newestDropped` is a stamp after which no alert has been dropped.
   AlertLog(

@@ -28,7 +28,8 @@ final class Arrival {
   /// The logged time is the time of arrival, but not before the last zone edit that the entry knows
   /// of. So it orders rows among edits, and seldom takes any room.
   static long of(long micros, long editMillis, Rules rules) {
-    long arrival = of(micros) | (rules.isBeforeV4() ? 0 : (micros / 1000 % 1000 + 1) << MILLI_SHIFT);
+    long arrival =
+        of(micros) | (rules.isBeforeV4() ? 0 : (micros / 1000 % 1000 + 1) << MILLI_SHIFT);
     if (rules.has(Provision.ROWS_NAME_THEIR_RULES)) {
       arrival |= (long) (rules.number() - Rules.V4.number()) << SECOND_BITS;
     }

@@ -37,10 +37,20 @@ public final class Erased {
       long hiddenStamp,
       Set<String> episodes,
       Map<String, Long> ended,
-      long judgedMillis, StampClock clock, long knownMillis) {
+      long judgedMillis,
+      StampClock clock,
+      long knownMillis) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
-      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT, StampClock.PLAIN, ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
+      this(
+          order,
+          stamp,
+          hiddenStamp,
+          episodes,
+          Map.of(),
+          Position.ABSENT,
+          StampClock.PLAIN,
+          ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
     }
 
     public boolean isHidden() {
@@ -64,11 +74,13 @@ public final class Erased {
     }
 
     public ErasedPeriod period() {
-      return new ErasedPeriod(order, knownMillis); }
+      return new ErasedPeriod(order, knownMillis);
+    }
 
     /// See [ErasedPeriod#covers].
     public boolean covers(long firstMillis, long lastMillis, long loggedMillis) {
-      return period().covers(firstMillis, lastMillis, loggedMillis); }
+      return period().covers(firstMillis, lastMillis, loggedMillis);
+    }
 
     /// The same, for what the entry with a stamp logged.
     public boolean coversAt(long firstMillis, long lastMillis, long entryStamp) {

@@ -76,7 +76,10 @@ public final class GatheredTracks implements AutoCloseable {
     }
     readStamp =
         archive.readSegment(
-            readStamp, saved.operator(), slots, (after, last) -> coded -> sift(new Piece(after, last, coded)));
+            readStamp,
+            saved.operator(),
+            slots,
+            (after, last) -> coded -> sift(new Piece(after, last, coded)));
     return true;
   }
 
@@ -144,7 +147,8 @@ public final class GatheredTracks implements AutoCloseable {
         decoded,
         () -> {
           for (PositionCursor row = decoded.cursor(); row.next(); ) {
-            if (archive.clock().correctedMillis(row.loggedAtMillis(), piece.lastStamp) <= saved.throughMillis
+            if (archive.clock().correctedMillis(row.loggedAtMillis(), piece.lastStamp)
+                    <= saved.throughMillis
                 && saved.counts.test(row)
                 && Erased.covering(erasures, row, piece.lastStamp) == null) {
               taker.accept(row);
@@ -171,7 +175,7 @@ public final class GatheredTracks implements AutoCloseable {
     for (ByteReader in = piles.read(slot); in.hasMore(); ) {
       byte[] key = in.blob();
       long afterStamp = in.varint();
-long lastStamp = in.varint();
+      long lastStamp = in.varint();
       int length = in.count();
       var coded =
           new CodedTrack(CodedTrack.rankOf(key, 0), key, in.array(), in.skip(length), length);

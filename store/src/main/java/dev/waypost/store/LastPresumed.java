@@ -42,11 +42,13 @@ public record LastPresumed(String operator, String device, long millis) {
 
   private static final class Search implements AlertRecords.Visitor {
     private final SlotRange slots;
-    private final Selection selection; private final StampClock clock;
+    private final Selection selection;
+    private final StampClock clock;
     private int seen;
     private @Nullable LastPresumed found;
 
-    Search(SlotRange slots, Selection selection, StampClock clock) { this.clock = clock;
+    Search(SlotRange slots, Selection selection, StampClock clock) {
+      this.clock = clock;
       this.slots = slots;
       this.selection = selection;
     }

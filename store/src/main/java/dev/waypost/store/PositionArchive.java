@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class PositionArchive {
   private final SegmentSeries<PositionHead> series;
   private final SegmentReads reads;
   private volatile Erased erased = Erased.NOTHING;
- private volatile StampClock clock = StampClock.PLAIN;
+  private volatile StampClock clock = StampClock.PLAIN;
 
   PositionArchive(SegmentSeries<PositionHead> series, SegmentReads reads) {
     this.series = series;
@@ -155,7 +154,7 @@ public final class PositionArchive {
   }
 
   /// Visits an operator's tracks in the first segment that ends after a stamp, and returns its last
-  /// stamp, or `Long.MAX_VALUE` for the head. 
+  /// stamp, or `Long.MAX_VALUE` for the head.
   long readSegment(long afterStamp, String operator, SlotRange slots, PartVisitors visitors)
       throws IOException {
     try (var _ = series.lease()) {
@@ -172,11 +171,20 @@ public final class PositionArchive {
       if (segment.id().lastStamp() > afterStamp) {
         reads.forEach(
             segment,
-            head -> head.forEach(operator, from, to, visitors.of(segment.id().afterStamp(), segment.id().lastStamp())),
+            head ->
+                head.forEach(
+                    operator,
+                    from,
+                    to,
+                    visitors.of(segment.id().afterStamp(), segment.id().lastStamp())),
             part ->
                 part.lastStamp() <= afterStamp
                     || PositionSegment.forEach(
-                        part.pages(), operator, from, to, visitors.of(part.afterStamp(), part.lastStamp())));
+                        part.pages(),
+                        operator,
+                        from,
+                        to,
+                        visitors.of(part.afterStamp(), part.lastStamp())));
         return segment.id().lastStamp();
       }
     }
@@ -258,7 +266,9 @@ public final class PositionArchive {
         .forEach(segments, reader)) {
       return scan.place(from.last());
     }
-    return scan.enter(view.headAfterStamp(), Long.MAX_VALUE) && !scan.head(view.head()) ? scan.place(true) : null;
+    return scan.enter(view.headAfterStamp(), Long.MAX_VALUE) && !scan.head(view.head())
+        ? scan.place(true)
+        : null;
   }
 
   /// Reads the block with the device's track, or else the directory.
@@ -282,7 +292,7 @@ public final class PositionArchive {
     private final Predicate<PositionCursor> taker;
     private final PositionWriter decoded = new PositionWriter();
     private long afterStamp;
- private long lastStamp;
+    private long lastStamp;
     private final TrackCodec codec = new TrackCodec(0);
     private String operator = "";
     private byte @Nullable [] key;
@@ -299,7 +309,9 @@ public final class PositionArchive {
     }
 
     /// Moves on to the segment that starts there, and says whether any of it is still to be read.
-    boolean enter(long segmentAfterStamp, long segmentLastStamp) { afterStamp = segmentAfterStamp; lastStamp = segmentLastStamp;
+    boolean enter(long segmentAfterStamp, long segmentLastStamp) {
+      afterStamp = segmentAfterStamp;
+      lastStamp = segmentLastStamp;
       codec.moveTo(afterStamp);
       return from.last() ? afterStamp == from.afterStamp() : afterStamp >= from.afterStamp();
     }

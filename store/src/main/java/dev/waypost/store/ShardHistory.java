@@ -189,7 +189,9 @@ public final class ShardHistory {
     alerts.setErased(erased);
   }
 
-  public Erased erased() { return erased; }
+  public Erased erased() {
+    return erased;
+  }
 
   /// Dates the entries from now on. For a new set-back, [#cut] first.
   public void setClock(StampClock clock) {
@@ -351,7 +353,7 @@ public final class ShardHistory {
       alertHead.setIndexed();
     }
     alertHead.append(stamp, groups, 0, groupsLength);
- long micros = clock.micros(stamp);
+    long micros = clock.micros(stamp);
     if (context == null) {
       positionSeries
           .view()

@@ -61,7 +61,8 @@ final class Archiver {
     attended = shard;
     try {
       if (policy.archive() != null) {
-        long dueStamp = history.clock().stampAt(dueMicros(policy)); String place = BucketArchive.placeOf(policy.archive(), clusterId);
+        long dueStamp = history.clock().stampAt(dueMicros(policy));
+        String place = BucketArchive.placeOf(policy.archive(), clusterId);
         if (!archiving.localThrough(dueStamp).isEmpty()) {
           note(place);
 
@@ -107,7 +108,11 @@ final class Archiver {
 
   double lagSeconds() {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
-    long dueMicros = policy.archive() == null ? 0 : dueMicros(policy); return shards.local().stream().mapToDouble(shard -> lagMicros(shard.history(), dueMicros) / 1e6).reduce(0, Math::max); }
+    long dueMicros = policy.archive() == null ? 0 : dueMicros(policy);
+    return shards.local().stream()
+        .mapToDouble(shard -> lagMicros(shard.history(), dueMicros) / 1e6)
+        .reduce(0, Math::max);
+  }
 
   private static long lagMicros(ShardHistory history, long dueMicros) {
     return history.archiving().localThrough(history.clock().stampAt(dueMicros)).stream()

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.archive;
 
-import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.query.Scatter;
@@ -10,6 +9,7 @@ import dev.waypost.cluster.upkeep.Expiry;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.store.Retention;
+import dev.waypost.store.StampClock;
 import dev.waypost.store.UnknownObjects;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +38,7 @@ final class Orphans {
   private Retention byAge(Shard shard) {
     RetentionPolicy policy = RetentionPolicy.in(control.refresh());
     long nowMicros = sureTime.surely(shard.history().lastMicros());
- StampClock clock = sureTime.agingClock(shard.history());
+    StampClock clock = sureTime.agingClock(shard.history());
     return new Retention(
         clock.stampAt(Expiry.ago(nowMicros, policy.positionsS(), 1)),
         clock.stampAt(Expiry.ago(nowMicros, policy.alertsS(), 1)),

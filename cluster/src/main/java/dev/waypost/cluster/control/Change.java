@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Writes that take effect together, and only if every expectation holds.
 public final class Change {
+  private static final int LARGE_BYTES = 128 << 10;
+
   /// The row must still have this version. 0 means that it must be absent.
   record Expectation(String table, String key, long version) {}
 
@@ -16,6 +18,8 @@ public final class Change {
   @Nullable String refusalMark;
 
   private String id = UUID.randomUUID().toString();
+  private int weighed;
+  private long bytes;
 
   /// Of the changes with one id, only the first is tried. The others get its outcome.
   public Change identifiedAs(String newId) {
@@ -54,6 +58,14 @@ public final class Change {
   public Change delete(Table<?> table, String key) {
     writes.add(new Row(table.name(), key, 0, null));
     return this;
+  }
+
+  /// Whether more writes had better wait for another change, since one log entry must hold it.
+  public boolean isLarge() {
+    for (; weighed < writes.size(); weighed++) {
+      bytes += Json.write(writes.get(weighed)).length;
+    }
+    return bytes > LARGE_BYTES;
   }
 
   public boolean isEmpty() {

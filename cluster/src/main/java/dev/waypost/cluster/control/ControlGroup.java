@@ -90,6 +90,11 @@ public final class ControlGroup implements Control, ReplicaKind {
     return canvass.spread(PATIENCE);
   }
 
+  /// There must be only one.
+  public TableErasure newErasure() {
+    return new TableErasure(this, raft, mirror, machine);
+  }
+
   /// Learns all that these nodes know, and returns those that did not answer.
   public List<NodeId> learnFrom(Set<NodeId> nodes) {
     return canvass.askEach(nodes, PATIENCE);

@@ -3,6 +3,7 @@ package dev.waypost.cluster.control;
 import dev.waypost.model.Erasure;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -31,6 +32,16 @@ public final class ErasureOrders {
   /// Whether a restored cluster has yet to bring it into force.
   public static boolean isRestored(ControlView view, Erasure order) {
     return view.get(OPEN, order.id()).filter(stage -> stage != Stage.ERASING).isPresent();
+  }
+
+  /// Whether a restored cluster has yet to bring it into force, and its backup did not know of it.
+  public static boolean isAfterBackup(ControlView view, Erasure order) {
+    return view.get(OPEN, order.id()).equals(Optional.of(Stage.AFTER_BACKUP));
+  }
+
+  /// Has a change fail if an order has been saved, or has come into force, since a view.
+  public static Change ifUnchanged(ControlView seen, Erasure order, Change change) {
+    return change.ifUnchanged(seen, ALL, order.id()).ifUnchanged(seen, OPEN, order.id());
   }
 
   /// The operators that some of these orders erase as a whole.

@@ -155,9 +155,24 @@ public final class Mirror implements AutoCloseable {
     if (news.rows().size() < newest.rowCount() / NEWS_SHARE) {
       CheckedFile.write(file.resolveSibling(NEWS_FILE), news);
     } else {
-      CheckedFile.write(file, newest);
-      wholeVersion = newest.version();
-      Files.deleteIfExists(file.resolveSibling(NEWS_FILE));
+      writeWhole(newest);
+    }
+  }
+
+  private void writeWhole(ControlView newest) throws IOException {
+    CheckedFile.write(file, newest);
+    wholeVersion = newest.version();
+    Files.deleteIfExists(file.resolveSibling(NEWS_FILE));
+  }
+
+  /// Returns once its files have no row that was gone by this version, which it has reached.
+  void forgetBefore(long version) throws IOException {
+    synchronized (saving) {
+      if (wholeVersion < version) {
+        ControlView newest = view;
+        save(newest);
+        writeWhole(newest);
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.UnansweredException;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -83,7 +85,10 @@ public final class Erasures {
   /// No erasure is done here until this has been called.
   ///
   /// @param onHidden runs on the owner of the device's shard, before the order is answered
-  public void attach(Consumer<Erasure> onHidden, List<Holder> others) {
+  /// @param beforeLogging runs on each shard's owner before it logs an order, and may be repeated
+  public void attach(
+      BiConsumer<Shard, Erasure> beforeLogging, Consumer<Erasure> onHidden, List<Holder> others) {
+    hiding.beforeLogging(beforeLogging);
     hiding.onHidden(onHidden);
     holders = others;
   }
@@ -91,6 +96,8 @@ public final class Erasures {
   /// Saves an order through `writer`, unless one has its id. Returns the one that is saved, once
   /// nothing that it covers can be read.
   public Erasure order(Erasure wanted, String keyId, Control writer) {
+    control.refresh();
+    DeviceGroups.takeOut(wanted, control);
     writer.commitOrRefuse(
         view -> {
           Change change = new Change().ifUnchanged(view, ErasureOrders.ALL, wanted.id());
@@ -141,12 +148,10 @@ public final class Erasures {
       if (order.device() == null
           && isRestored(control.refresh(), order)
           && (isInCatalog.test(order.operator())
-              || control
-                  .view()
-                  .get(ErasureOrders.OPEN, order.id())
-                  .equals(Optional.of(ErasureOrders.Stage.AFTER_BACKUP)))) {
+              || ErasureOrders.isAfterBackup(control.view(), order))) {
         removeOperator.accept(order);
       }
+      DeviceGroups.takeOut(order, control);
       if (isRestored(control.view(), order)) {
         hiding.hide(order);
       }
@@ -182,8 +187,11 @@ public final class Erasures {
     owned.forEach(shard -> attend(shard, withForgotten(open, shard, view)));
     shedding.round(open.stream().map(Erasure::id).toList());
     if (!open.isEmpty() && owned.stream().anyMatch(shard -> shard.slots().from() == 0)) {
-      settle(open.stream().filter(order -> !isRestored(view, order)).toList()); }
-    owned.stream().filter(shard -> shard.slots().from() == 0).forEach(shard -> redate(shard, view)); }
+      settle(open.stream().filter(order -> !isRestored(view, order)).toList());
+    }
+    owned.stream().filter(shard -> shard.slots().from() == 0).forEach(shard -> redate(shard, view));
+    leftovers.tables().shed();
+  }
 
   /// Gives the orders the dates that a shard has for them, which differ after a wrong clock.
   private void redate(Shard shard, ControlView view) {
@@ -320,6 +328,7 @@ public final class Erasures {
     }
     // A compaction needs every node, so it is named only once none is awaited for more.
     for (Erasure order : question.orders) {
+      leftovers.tables().awaitedBy(order).ifPresent(reason -> reasons.put(order.id(), reason));
       leftovers.zones().awaitedBy(order).ifPresent(reason -> reasons.put(order.id(), reason));
     }
     Optional<String> setAside = leftovers.sweep(question.orders);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.query.Scatter;
+import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.ErasureNotes;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /// Logs erasures in the shards that this node owns. Every shard logs each one, since its files may
@@ -47,10 +49,18 @@ final class Hiding {
   private final Set<List<String>> untold = ConcurrentHashMap.newKeySet();
 
   private volatile Consumer<Erasure> onHidden = _ -> {};
+  private volatile BiConsumer<Shard, Erasure> beforeLogging =
+      (_, _) -> {
+        throw new NotLeaderException("this node is starting");
+      };
 
   Hiding(Shards shards) {
     scatter = new Scatter(shards, Duration.ofSeconds(20));
     scatter.serve(HIDE, this::hideHere);
+  }
+
+  void beforeLogging(BiConsumer<Shard, Erasure> step) {
+    beforeLogging = step;
   }
 
   void onHidden(Consumer<Erasure> listener) {
@@ -92,6 +102,7 @@ final class Hiding {
   CompletableFuture<?> advance(Shard shard, Erasure order) throws IOException {
 
     if (shard.history().erased().withId(order.id()) == null) {
+      beforeLogging.accept(shard, order);
       return shard.log(new Command.Erase(order));
     }
     ReentrantLock turn =

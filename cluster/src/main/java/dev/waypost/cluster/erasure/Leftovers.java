@@ -8,6 +8,7 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.LostRows;
+import dev.waypost.cluster.control.TableErasure;
 import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.identity.Identity;
@@ -37,7 +38,8 @@ public record Leftovers(
     Exports exports,
     Control control,
     BucketArchive archive,
-    ZoneErasure zones) {
+    ZoneErasure zones,
+    TableErasure tables) {
 
   /// Says which copy has yet to go by itself, if any has. Such a copy keeps its objects in the
   /// archive, so no node may have one when that is swept.
@@ -72,9 +74,8 @@ public record Leftovers(
       new NotRestored(stateFolder).erase(operators);
       zones.dropSetAside();
     }
-    Predicate<String> holdsAny =
-        group ->
-            GroupPlacement.isShard(group) || (takesZones && group.equals(GroupPlacement.CATALOG));
+    // An operator also had zones in the catalog, and groups in the control tables.
+    Predicate<String> holdsAny = group -> GroupPlacement.isShard(group) || takesZones;
     List<Path> unique = new ArrayList<>();
     for (Path copy : raft.setAsideCopies(holdsAny).keySet()) {
       discard(copy, RaftHost.mayBeUnique(copy), unique);

@@ -76,7 +76,7 @@ public final class Feed {
 
   private static final String STAMP_AT = "feed.stamp-at/1";
 
- private final AlertSignals signals = new AlertSignals();
+  private final AlertSignals signals = new AlertSignals();
   private final ShardPort port;
   private final ShardFeeds shards;
   private final ReadTurns turns;
@@ -104,7 +104,8 @@ public final class Feed {
         (history, micros) ->
             new ByteWriter()
                 .varint(history.clock().stampAt(new ByteReader(micros).varint()))
-                .toByteArray()); }
+                .toByteArray());
+  }
 
   /// Up to `limit` alerts of an operator, or of all if null. If there are none it waits for some,
   /// up to `wait`. A reader that waits gets alerts without the delay of confirming that there are
@@ -337,7 +338,14 @@ public final class Feed {
     try (var _ = turns.toAsk(FINDING_THE_END)) {
       List<CompletableFuture<Shards.Answer>> asked =
           ranges(slots).stream()
-              .map(shard -> port.ask(shard.from(), STAMP_AT, Shards.Freshness.COMMITTED, question, FULL_PATIENCE))
+              .map(
+                  shard ->
+                      port.ask(
+                          shard.from(),
+                          STAMP_AT,
+                          Shards.Freshness.COMMITTED,
+                          question,
+                          FULL_PATIENCE))
               .toList();
       FeedCursor cursor = time;
       for (CompletableFuture<Shards.Answer> each : asked) {

@@ -86,7 +86,8 @@ final class ShardFeeds {
   }
 
   /// @param slots the first of those asked for: fewer if the shard has split
-  /// @param droppedStamp if alerts after the place asked for are gone, the time in microseconds by which they were, and otherwise 0
+  /// @param droppedStamp if alerts after the place asked for are gone, the time in microseconds by
+  ///   which they were, and otherwise 0
   record Reply(SlotRange slots, long lastStamp, AlertLog.Page page, long droppedStamp) {}
 
   private final ShardPort shards;
@@ -224,7 +225,8 @@ final class ShardFeeds {
                 && AlertPlace.after(0).isBefore(history.alerts().oldest(request.operator())));
     boolean isHole =
         page.expired() && !request.from().isBefore(history.alerts().oldest(request.operator()));
-    long droppedStamp = isHole ? LOST_BEFORE_RESTORE : history.clock().micros(history.alertsDroppedStamp());
+    long droppedStamp =
+        isHole ? LOST_BEFORE_RESTORE : history.clock().micros(history.alertsDroppedStamp());
     return out.varint(lost ? droppedStamp : 0).toByteArray();
   }
 

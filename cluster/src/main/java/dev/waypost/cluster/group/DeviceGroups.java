@@ -1,9 +1,12 @@
 package dev.waypost.cluster.group;
 
 import dev.waypost.cluster.control.Change;
+import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.shard.Memberships;
+import dev.waypost.model.Erasure;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -100,12 +103,16 @@ public record DeviceGroups(ControlView view, String operator) {
     }
   }
 
-  /// Has a change take a device out of every group, or with null delete them all.
-  public void erase(@Nullable String device, Change change) {
+  /// Has a change take a device out of its groups, or with null delete them. It does as many as one
+  /// change holds, so repeat it until it adds nothing.
+  public void eraseSome(@Nullable String device, Change change) {
     for (String name : names()) {
+      if (change.isLarge()) {
+        return;
+      }
       if (device == null) {
         delete(name, change);
-      } else {
+      } else if (isInAny(List.of(name), device)) {
         int page = Memberships.pageOf(operator, device);
         setPage(
             name,
@@ -113,6 +120,23 @@ public record DeviceGroups(ControlView view, String operator) {
             page(name, page).stream().filter(id -> !id.equals(device)).toList(),
             change);
       }
+    }
+  }
+
+  /// Takes the devices that are to be erased as a whole out of their groups. Call it before the
+  /// order is in force: from then on they may have joined others, so it does nothing.
+  public static void takeOut(Erasure order, Control control) {
+    while (order.isWhole()) {
+      ControlView view = control.view();
+      var change = new Change();
+      if (view.get(ErasureOrders.ALL, order.id()).isEmpty()
+          || ErasureOrders.isAfterBackup(view, order)) {
+        new DeviceGroups(view, order.operator()).eraseSome(order.device(), change);
+      }
+      if (change.isEmpty()) {
+        return;
+      }
+      var _ = control.commit(ErasureOrders.ifUnchanged(view, order, change));
     }
   }
 }

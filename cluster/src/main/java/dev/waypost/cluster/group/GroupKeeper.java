@@ -1,10 +1,8 @@
 package dev.waypost.cluster.group;
 
 import dev.waypost.cluster.chore.Chore;
-import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.query.Scatter;
 import dev.waypost.cluster.query.UnansweredException;
@@ -17,6 +15,7 @@ import dev.waypost.cluster.shard.Ownership;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Erasure;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Has the shards that this node owns log each change of the [DeviceGroups], as [Memberships].
@@ -159,10 +159,10 @@ public final class GroupKeeper {
   /// Drops the notes that no alert needs: those of a split's other half, and of former members
   /// whose alerts have expired. To be called every minute or so.
   public void tidy() throws IOException {
-    Chore.each(owned(), shard -> drop(shard, () -> needless(shard)));
+    Chore.each(owned(), shard -> rewrite(shard, () -> needless(shard)));
   }
 
-  private void drop(Shard shard, Supplier<List<Member>> members) {
+  private void rewrite(Shard shard, Supplier<List<Command.Note>> notes) {
     Following state = following.get(shard);
     if (state != null) {
       synchronized (state) {
@@ -170,15 +170,12 @@ public final class GroupKeeper {
           // A member may have joined again, in an entry that is yet to be applied.
           var _ = follow(shard, 0L);
         }
-        members.get().stream()
-            .map(member -> state.owner.log(new Command.Note(member.noteKey(), null)))
-            .toList()
-            .forEach(CompletableFuture::join);
+        notes.get().stream().map(state.owner::log).toList().forEach(CompletableFuture::join);
       }
     }
   }
 
-  private static List<Member> needless(Shard shard) {
+  private static List<Command.Note> needless(Shard shard) {
     Map<String, Long> oldest = new HashMap<>();
     return new Memberships(shard.notes())
         .all().stream()
@@ -190,58 +187,32 @@ public final class GroupKeeper {
                                 < oldest.computeIfAbsent(
                                     member.operator(),
                                     operator -> shard.history().alerts().oldest(operator).stamp())))
+            .map(Member::deletion)
             .toList();
   }
 
-  /// Takes a device that is about to be erased as a whole out of its groups.
-  public void takeOut(Erasure order) {
-    if (order.device() != null && isWhole(order)) {
-      for (Change change = without(order, control.view());
-          !change.isEmpty();
-          change = without(order, control.view())) {
-        var _ = control.commit(change);
-      }
+  /// Has a shard forget that the devices which an erasure takes whole were members. It must come
+  /// before the shard logs the order, so that the rewriting of its files takes these entries too.
+  /// Spells that began after the order stay, since their alerts do.
+  public void forget(Shard shard, Erasure order) {
+    var memberships = new Memberships(shard.notes());
+    if (!order.isWhole() || memberships.of(order.operator(), order.device()).isEmpty()) {
+      return;
     }
-  }
-
-  /// Has this node's shards forget that the devices which an erasure takes whole were members.
-  public void forget(Erasure order) {
-    for (Shard shard : owned()) {
-      if (isWhole(order)
-          && order.hasDeviceIn(shard.slots())
-          && !new Memberships(shard.notes()).all().isEmpty()) {
-        var _ = follow(shard, control.refresh().version());
-        drop(
-            shard,
-            () ->
-                new Memberships(shard.notes())
-                    .all().stream()
-                        .filter(member -> member.leftStamp() != null)
-                        .filter(
-                            member ->
-                                order.names(DeviceKey.of(member.operator(), member.device()), 0))
-                        .toList());
-      }
-    }
-  }
-
-  /// The last step of some erasures. A restore may have brought their devices back into groups.
-  public void erase(List<Erasure> orders) {
-    for (Erasure order : orders) {
-      if (ErasureOrders.isRestored(control.view(), order)) {
-        takeOut(order);
-      }
-      forget(order);
-    }
-  }
-
-  private static boolean isWhole(Erasure order) {
-    return order.fromMillis() == Long.MIN_VALUE && order.toMillis() == Long.MAX_VALUE;
-  }
-
-  private static Change without(Erasure order, ControlView view) {
-    var change = new Change();
-    new DeviceGroups(view, order.operator()).erase(order.device(), change);
-    return change;
+    control.refresh();
+    DeviceGroups.takeOut(order, control);
+    var _ = follow(shard, control.view().version());
+    long stamp =
+        shard.history().clock().stampAt(order.orderedMillis() * 1000 + StampClock.TOLERATED_MICROS);
+    rewrite(
+        shard,
+        () ->
+            memberships.of(order.operator(), order.device()).stream()
+                .flatMap(
+                    member ->
+                        isIn(shard, member.operator(), member.device())
+                            ? memberships.withoutSpellsBefore(stamp, member).stream()
+                            : Stream.of(member.deletion()))
+                .toList());
   }
 }

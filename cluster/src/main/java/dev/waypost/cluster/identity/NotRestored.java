@@ -53,8 +53,8 @@ public final class NotRestored {
     LOG.info("Changes that were probably never acknowledged were dropped. They are in {}", file);
   }
 
-  /// Takes out the zones of erased operators. Nobody was promised the unconfirmed changes, so all
-  /// of those go.
+  /// Takes out the zones and rows of erased operators. Nobody was promised the unconfirmed changes,
+  /// so all of those go.
   public void erase(Set<String> operators) throws IOException {
     for (Path file : DurableFiles.list(unconfirmed)) {
       // A draft of control rows may be under way.
@@ -63,7 +63,9 @@ public final class NotRestored {
       }
     }
     for (Path file : DurableFiles.list(folder)) {
-      if (file.toString().endsWith(ZONES)) {
+      if (file.toString().endsWith(".json")) {
+        eraseRows(operators, file);
+      } else if (file.toString().endsWith(ZONES)) {
         List<String> zones = Files.readAllLines(file);
         List<String> rest = zones.stream().filter(zone -> !isOfAny(operators, zone)).toList();
         if (rest.isEmpty()) {
@@ -73,6 +75,24 @@ public final class NotRestored {
           DurableFiles.write(file, out -> out.write(lines));
         }
       }
+    }
+  }
+
+  private static void eraseRows(Set<String> operators, Path file) throws IOException {
+    List<JsonNode> rows;
+    try {
+      rows = List.of(Json.read(Files.readAllBytes(file), JsonNode[].class));
+    } catch (UncheckedIOException _) {
+      return; // An administrator has edited the file.
+    }
+    List<JsonNode> rest =
+        rows.stream()
+            .filter(row -> !operators.contains(row.at("/value/operator").asText()))
+            .toList();
+    if (rest.isEmpty()) {
+      Files.delete(file);
+    } else if (rest.size() < rows.size()) {
+      DurableFiles.write(file, out -> out.write(Json.write(rest)));
     }
   }
 

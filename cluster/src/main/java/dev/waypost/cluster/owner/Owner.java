@@ -123,7 +123,7 @@ public final class Owner implements Ownership {
     catalogVersion = ledger.isEmpty() ? node.catalog().leastVersion() : ledger.catalogVersion();
     rules = shard.withEngine(ShardEngine::rules);
     long lastMicros = shard.history().clock().micros(ledger.stamp());
- clock = new LogClock(lastMicros, shard.notes(), owners.clockAtStart(), System.nanoTime());
+    clock = new LogClock(lastMicros, shard.notes(), owners.clockAtStart(), System.nanoTime());
     loggedRoster = shard.notes().get(Senders.NOTE);
     scheduler =
         new Scheduler(slots, loggedRoster, owners.gossip()::at, QUEUE_BYTES, System.nanoTime());

@@ -25,7 +25,8 @@ public record KeptPast(long historyFromMillis, long zonesFromMillis, long throug
             dropped.completeFromMillis(SegmentId.Kind.POSITIONS, operator),
             dropped.completeFromMillis(SegmentId.Kind.ALERTS, operator)),
         shard.zones().wholeFromMillis(operator),
-        shard.withEngine(_ -> throughMillis(shard))); }
+        shard.withEngine(_ -> throughMillis(shard)));
+  }
 
   private static long throughMillis(Shard shard) {
     long nowMillis = shard.history().lastMicros() / 1000;

@@ -31,7 +31,6 @@ public final class Recomputations implements AutoCloseable {
   public static final String TABLE_NAME = Job.TABLE.name();
 
   private static final Duration PAUSE = Duration.ofMillis(200);
-  
 
   /// An erasure that was ordered this long before a job may still have reached a shard after it.
   private static final Duration ERASURE_SPREAD = Duration.ofMinutes(1);
@@ -60,7 +59,7 @@ public final class Recomputations implements AutoCloseable {
   private final Chore working;
   private final Chore overseeing;
   private final JobAges ages = new JobAges(() -> System.nanoTime() / 1_000_000);
- private volatile boolean closed;
+  private volatile boolean closed;
 
   public Recomputations(Shards shards, Control control, ReadTurns turns, Path scratchFolder) {
     this.control = control;
@@ -95,7 +94,8 @@ public final class Recomputations implements AutoCloseable {
     }
   }
 
-  private void oversee() throws IOException { ages.keepOnly(control.view().list(Job.TABLE).keySet());
+  private void oversee() throws IOException {
+    ages.keepOnly(control.view().list(Job.TABLE).keySet());
     for (Shard shard : scatter.shards().local()) {
       if (shard.isOwner() && shard.slots().contains(0)) {
         Chore.each(

@@ -6,6 +6,7 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.ErasureOrders.Stage;
 import dev.waypost.cluster.doubt.DoubtedErasures;
+import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.identity.CheckedFile;
 import dev.waypost.model.Erasure;
 import java.io.IOException;
@@ -66,6 +67,7 @@ public final class LostErasures {
       if (order.device() != null
           && isLive.test(lost.keyId)
           && !mayHaveNewOwner(order.operator(), lot, view)) {
+        DeviceGroups.takeOut(order, control);
         control.commit(
             new Change()
                 .ifUnchanged(view, ErasureOrders.ALL, order.id())

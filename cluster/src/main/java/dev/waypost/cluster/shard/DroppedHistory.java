@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.store.StampClock;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DurableFiles;
 import dev.waypost.model.SlotRange;
@@ -10,6 +9,7 @@ import dev.waypost.store.PositionArchive.Place;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -72,7 +72,7 @@ public final class DroppedHistory {
         ShardHistory.open(
             ShardState.segments(folder, objects), slots(), preamble.manifest(), Runnable::run);
     long sinceMicros = StampClock.in(preamble.notes()).micros(stamp);
- long number = 0;
+    long number = 0;
     // No one read gives both events and imported rows.
     for (boolean imported : new boolean[] {false, true}) {
       Selection all = Selection.of(Selection.ALL_OPERATORS).withEvents(!imported);

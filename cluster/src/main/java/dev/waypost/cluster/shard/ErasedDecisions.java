@@ -129,7 +129,6 @@ final class ErasedDecisions {
   private boolean covers(List<Erased.Logged> own, Correction version) {
     return version.kind() != Correction.Kind.ERASED
         && own.stream()
-            .anyMatch(
-                each -> each.coversAt(version.firstMillis(), version.lastMillis(), stamp));
+            .anyMatch(each -> each.coversAt(version.firstMillis(), version.lastMillis(), stamp));
   }
 }

@@ -1,15 +1,15 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.model.ErasedPeriod;
-import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.AlertPlace;
 import dev.waypost.store.Erased;
+import dev.waypost.store.StampClock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,8 +47,13 @@ final class ErasureBook {
       long hiddenStamp,
       String announced,
       long judgedMillis,
-      AlertPlace place, long givenMillis, StampClock clock) {
-    static Step first(Erasure order, long stamp, StampClock clock) { return new Step(order, stamp, 0, "", Position.ABSENT, AlertPlace.START, order.orderedMillis(), clock); }
+      AlertPlace place,
+      long givenMillis,
+      StampClock clock) {
+    static Step first(Erasure order, long stamp, StampClock clock) {
+      return new Step(
+          order, stamp, 0, "", Position.ABSENT, AlertPlace.START, order.orderedMillis(), clock);
+    }
 
     static @Nullable Step in(Map<String, byte[]> notes, String id) {
       byte[] note = notes.get(ERASURES + id);
@@ -56,15 +61,18 @@ final class ErasureBook {
     }
 
     Step judgedUpTo(long millis) {
-      return new Step(order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock); }
+      return new Step(order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock);
+    }
 
     Step announcedUpTo(String episode, AlertPlace next, long hidden) {
-      return new Step(order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock); }
+      return new Step(order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock);
+    }
 
     /// An order was given before any later set-back of the clocks.
     Step datedBy(StampClock present) {
       Erasure dated = order.orderedAt(present.correctedMillis(givenMillis, stamp));
-      return new Step(dated, stamp, hiddenStamp, announced, judgedMillis, place, givenMillis, clock);
+      return new Step(
+          dated, stamp, hiddenStamp, announced, judgedMillis, place, givenMillis, clock);
     }
 
     long knownMillis() {
@@ -74,12 +82,15 @@ final class ErasureBook {
     private static Step fromBytes(byte[] note) {
       var in = new ByteReader(note);
       Erasure order = Erasure.readFrom(in);
- return new Step(order,
+      return new Step(
+          order,
           in.varint(),
           in.varint(),
           in.text(),
           in.hasMore() ? in.signed() : Position.ABSENT,
-          in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START, in.hasMore() ? in.signed() : order.orderedMillis(), in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN);
+          in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START,
+          in.hasMore() ? in.signed() : order.orderedMillis(),
+          in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN);
     }
 
     private byte[] toBytes() {
@@ -87,8 +98,12 @@ final class ErasureBook {
       order.writeTo(out);
       out.varint(stamp).varint(hiddenStamp).text(announced);
       boolean isDated = givenMillis != order.orderedMillis() || !clock.equals(StampClock.PLAIN);
- if (isDated || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) { place.writeTo(out.signed(judgedMillis)); }
- if (isDated) { clock.writeTo(out.signed(givenMillis)); }
+      if (isDated || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) {
+        place.writeTo(out.signed(judgedMillis));
+      }
+      if (isDated) {
+        clock.writeTo(out.signed(givenMillis));
+      }
       return out.toByteArray();
     }
   }
@@ -178,7 +193,14 @@ final class ErasureBook {
                     note,
                     episode -> ended.put(episode, Long.valueOf(key.substring(stays.length())))));
     return new Erased.Logged(
-        step.order, step.stamp, step.hiddenStamp, episodes, ended, step.judgedMillis, step.clock, step.knownMillis());
+        step.order,
+        step.stamp,
+        step.hiddenStamp,
+        episodes,
+        ended,
+        step.judgedMillis,
+        step.clock,
+        step.knownMillis());
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

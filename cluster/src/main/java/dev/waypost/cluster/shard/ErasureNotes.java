@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.store.StampClock;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -23,6 +22,7 @@ import dev.waypost.store.Correction;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +90,10 @@ public final class ErasureNotes {
     for (Command command : entry.commands()) {
       switch (command) {
         case Command.Erase(Erasure order) when book.get(order.id()) == null ->
-            begin(Step.first(noLaterThanNow(order, stamp, entry), stamp, history.clock()), (CurrentEngine) engine, dossiers);
+            begin(
+                Step.first(noLaterThanNow(order, stamp, entry), stamp, history.clock()),
+                (CurrentEngine) engine,
+                dossiers);
         case Command.EraseVisits visits -> announce(stamp, visits, alerts);
         case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
             announce(stamp, id, page, dossiers, alerts);

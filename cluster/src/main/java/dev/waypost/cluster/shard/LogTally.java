@@ -6,7 +6,8 @@ import dev.waypost.model.SlotRange;
 
 /// What a shard knows of its own log, after some entry.
 ///
-/// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus 1. Its time is by the [dev.waypost.store.StampClock]
+/// @param stamp rises with every entry: the owner's clock in microseconds, or the last stamp plus
+///   1. Its time is by the [dev.waypost.store.StampClock]
 /// @param session the last entry's, as is `number`
 public record LogTally(
     SlotRange slots, long stamp, long catalogVersion, long session, long number) {

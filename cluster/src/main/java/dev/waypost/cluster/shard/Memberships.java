@@ -5,6 +5,7 @@ import dev.waypost.model.ByteWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.AlertSieve;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,6 +45,10 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
   public record Member(String noteKey, String pageKey, String device, @Nullable Long leftStamp) {
     public String operator() {
       return pageKey.substring(0, pageKey.indexOf('\n'));
+    }
+
+    public Command.Note deletion() {
+      return new Command.Note(noteKey, null);
     }
   }
 
@@ -98,25 +104,72 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
 
   /// The newest note of each present and former member, of one page or of all.
   public List<Member> members(@Nullable String pageKey) {
-    return under(pageKey == null ? PREFIX : noteKey(pageKey, "")).entrySet().stream()
-        .map(note -> member(note, note.getKey().substring(PREFIX.length())))
-        .toList();
+    return membersUnder(pageKey == null ? PREFIX : noteKey(pageKey, "")).toList();
   }
 
   /// Every note, so that a device may come several times.
   public List<Member> all() {
-    Stream<Member> putAway =
-        under(PUT_AWAY).entrySet().stream()
-            .map(
-                note ->
-                    member(
-                        note,
-                        note.getKey()
-                            .substring(PUT_AWAY.length(), note.getKey().lastIndexOf('\n'))));
-    return Stream.concat(members(null).stream(), putAway).toList();
+    return Stream.of(PREFIX, PUT_AWAY).flatMap(this::membersUnder).toList();
   }
 
-  private static Member member(Map.Entry<String, byte[]> note, String pageAndDevice) {
+  /// The same for one device, or with null for all of an operator's.
+  public List<Member> of(String operator, @Nullable String device) {
+    if (device == null) {
+      return Stream.of(PREFIX, PUT_AWAY)
+          .flatMap(kind -> membersUnder(kind + operator + "\n"))
+          .toList();
+    }
+    String rest = "\n" + pageOf(operator, device) + "\n" + device;
+    List<Member> found = new ArrayList<>();
+    for (String group : namesUnder(PREFIX + operator + "\n")) {
+      String key = PREFIX + operator + "\n" + group + rest;
+      byte[] note = notes.get(key);
+      if (note != null) {
+        found.add(member(Map.entry(key, note)));
+      }
+    }
+    for (String group : namesUnder(PUT_AWAY + operator + "\n")) {
+      membersUnder(PUT_AWAY + operator + "\n" + group + rest + "\n").forEach(found::add);
+    }
+    return found;
+  }
+
+  /// The change that rids a note of its finished spells which began before a stamp, if it has any.
+  public Optional<Command.Note> withoutSpellsBefore(long stamp, Member member) {
+    long[] stamps = stampsIn(notes.get(member.noteKey));
+    int first = 0;
+    while (first + 1 < stamps.length && stamps[first] < stamp) {
+      first += 2;
+    }
+    var rest = new ByteWriter();
+    Arrays.stream(stamps).skip(first).forEach(rest::varint);
+    return first == 0
+        ? Optional.empty()
+        : Optional.of(
+            new Command.Note(member.noteKey, rest.size() == 0 ? null : rest.toByteArray()));
+  }
+
+  private Stream<Member> membersUnder(String prefix) {
+    return under(prefix).entrySet().stream().map(Memberships::member);
+  }
+
+  /// What the keys with a prefix have between it and their next line end, each once.
+  private List<String> namesUnder(String prefix) {
+    List<String> names = new ArrayList<>();
+    String key = notes.ceilingKey(prefix);
+    while (key != null && key.startsWith(prefix)) {
+      names.add(key.substring(prefix.length(), key.indexOf('\n', prefix.length())));
+      key = notes.ceilingKey(beyond(prefix + names.getLast() + "\n"));
+    }
+    return names;
+  }
+
+  private static Member member(Map.Entry<String, byte[]> note) {
+    String key = note.getKey();
+    String pageAndDevice =
+        key.startsWith(PREFIX)
+            ? key.substring(PREFIX.length())
+            : key.substring(PUT_AWAY.length(), key.lastIndexOf('\n'));
     long[] stamps = stampsIn(note.getValue());
     int cut = pageAndDevice.lastIndexOf('\n');
     return new Member(
@@ -145,12 +198,7 @@ public record Memberships(NavigableMap<String, byte[]> notes) {
   public Map<String, Long> heapBytes() {
     Map<String, Long> bytes = new HashMap<>();
     for (String prefix : List.of(PREFIX, PUT_AWAY)) {
-      String key = notes.ceilingKey(prefix);
-      while (key != null && key.startsWith(prefix)) {
-        String operator = key.substring(prefix.length(), key.indexOf('\n', prefix.length()));
-        bytes.computeIfAbsent(operator, this::heapBytes);
-        key = notes.ceilingKey(beyond(prefix + operator + "\n"));
-      }
+      namesUnder(prefix).forEach(operator -> bytes.computeIfAbsent(operator, this::heapBytes));
     }
     return bytes;
   }

@@ -1,6 +1,5 @@
 package dev.waypost.cluster.shard;
 
-import dev.waypost.store.StampClock;
 import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
@@ -28,6 +27,7 @@ import dev.waypost.store.ArchiveReads;
 import dev.waypost.store.Manifest;
 import dev.waypost.store.SegmentFolder;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -124,7 +124,7 @@ public final class ShardState {
     notes = new ConcurrentSkipListMap<>(saved);
     hindrances = new Hindrances(notes);
     history.setClock(StampClock.in(notes));
- erasures = new ErasureNotes(notes, history);
+    erasures = new ErasureNotes(notes, history);
     dossiers = new Dossiers(notes, ledger.slots());
     claims = new Claims(notes);
     history.alerts().setDropped(operator -> DroppedAlerts.newest(notes, operator));
@@ -176,7 +176,9 @@ public final class ShardState {
   /// Judges and stores the rows, then carries out every command but a split. Returns whether the
   /// entry needs a checkpoint.
   boolean apply(Entry logged, PositionBatch rows) throws IOException {
-    judging.dropAudited(); followClock(logged); long stamp = stampOf(logged);
+    judging.dropAudited();
+    followClock(logged);
+    long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     boolean canBeStored = canBeStored(entry);
     int generation = ledger.isEmpty() ? 0 : generation();
@@ -192,7 +194,9 @@ public final class ShardState {
     takeRecomputing(stamp, left.entry());
     Set<String> behind = engine.operatorsBehind();
     Map<String, Hindrance> hindered =
-        entry.rules().isBeforeV4() ? null : hindrances.follow(micros(ledger.stamp()), micros(stamp), entry, behind);
+        entry.rules().isBeforeV4()
+            ? null
+            : hindrances.follow(micros(ledger.stamp()), micros(stamp), entry, behind);
     Outcome outcome = judging.judge(entry, left.entry().tick(), left.rows(), alerts);
     var context = contextOf(entry, hindered, outcome.reclassifications());
     keepResults(stamp, left.rows(), outcome, verdictsOf(entry), context);
@@ -255,7 +259,10 @@ public final class ShardState {
   /// after the last such entry comes [#withNotes].
   void store(Entry logged, PositionBatch rows, Finding found) throws IOException {
     if (found.afterStamp() != ledger.stamp()) {
-      throw new IOException("a save has no entry after " + ledger); } followClock(logged); long stamp = stampOf(logged);
+      throw new IOException("a save has no entry after " + ledger);
+    }
+    followClock(logged);
+    long stamp = stampOf(logged);
     Entry entry = stamped(new Pieces(notes).join(logged, ledger.session()), stamp);
     importRows(stamp, entry);
     var hindered = hindrances.follow(micros(ledger.stamp()), micros(stamp), entry, found.behind());

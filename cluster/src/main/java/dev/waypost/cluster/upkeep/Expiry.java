@@ -1,8 +1,5 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.model.Provision;
-import dev.waypost.cluster.control.Level;
-import dev.waypost.store.StampClock;
 import static dev.waypost.store.SegmentId.Kind.ALERTS;
 import static dev.waypost.store.SegmentId.Kind.POSITIONS;
 
@@ -10,14 +7,17 @@ import dev.waypost.cluster.clock.ClockReading;
 import dev.waypost.cluster.clock.DoubtfulStamps;
 import dev.waypost.cluster.clock.Steadiness;
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.DroppedAlerts;
 import dev.waypost.cluster.shard.Shard;
+import dev.waypost.model.Provision;
 import dev.waypost.store.Packing;
 import dev.waypost.store.Retention;
 import dev.waypost.store.SegmentId;
 import dev.waypost.store.Selection;
 import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -134,7 +134,7 @@ public final class Expiry {
     RetentionPolicy policy = RetentionPolicy.in(control.view());
     ShardHistory history = shard.history();
     followClock(shard);
- double share = shareOf(shard);
+    double share = shareOf(shard);
     history.setPacking(packing(policy, share, history));
     if (isDue(shard, policy) && isDue(shard, confirmedPolicy())) {
       // Ages count from the log's time, which the other replicas' clocks have had a vote on.
@@ -197,7 +197,7 @@ public final class Expiry {
         Stream.of(policy.positionsS(), policy.alertsS())
             .filter(Objects::nonNull)
             .mapToLong(seconds -> TimeUnit.SECONDS.toMicros(seconds) / SEGMENTS_PER_AGE)
-.map(micros -> history.clock().stampsIn(micros, history.lastStamp()))
+            .map(micros -> history.clock().stampsIn(micros, history.lastStamp()))
             .min()
             .orElse(Packing.UNLIMITED.spanMicros()),
         narrows);
@@ -206,16 +206,30 @@ public final class Expiry {
   private Retention order(RetentionPolicy policy, Shard shard, long nowMicros) {
     ShardHistory history = shard.history();
     StampClock clock = history.clock();
- Excess bySize = policy.maxBytes() == null
+    Excess bySize =
+        policy.maxBytes() == null
             ? Excess.NONE
-            : overflows.of(shard, policy.maxBytes()).endingBy(clock.stampAt(nowMicros - NEWEST_MICROS));
-    
+            : overflows
+                .of(shard, policy.maxBytes())
+                .endingBy(clock.stampAt(nowMicros - NEWEST_MICROS));
+
     DoubtfulStamps doubts = DoubtfulStamps.in(shard.notes());
- StampClock aging = sureTime.agingClock(history);
+    StampClock aging = sureTime.agingClock(history);
     return new Retention(
-        through(history, POSITIONS, Math.max(doubts.surelyBy(bySize.positionsThroughStamp()), aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.positionsS()))))),
-        through(history, ALERTS, Math.max(doubts.surelyBy(bySize.alertsThroughStamp()), aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.alertsS()))))),
-        clock.stampAt(cutBefore(policy, startMicros(nowMicros), nowMicros)), Map.of());
+        through(
+            history,
+            POSITIONS,
+            Math.max(
+                doubts.surelyBy(bySize.positionsThroughStamp()),
+                aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.positionsS()))))),
+        through(
+            history,
+            ALERTS,
+            Math.max(
+                doubts.surelyBy(bySize.alertsThroughStamp()),
+                aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.alertsS()))))),
+        clock.stampAt(cutBefore(policy, startMicros(nowMicros), nowMicros)),
+        Map.of());
   }
 
   /// When this node started, by today's clock.

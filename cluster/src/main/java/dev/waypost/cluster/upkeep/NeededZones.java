@@ -1,6 +1,5 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Peers;
@@ -15,6 +14,7 @@ import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ExpiringTimes;
 import dev.waypost.store.SegmentId;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -81,7 +81,8 @@ public final class NeededZones {
       var _ = shard.tick();
       return new ByteWriter().varint(0).varint(0).toByteArray();
     }
-    ExpiringTimes times = shard.history().expiring(); StampClock clock = shard.history().clock();
+    ExpiringTimes times = shard.history().expiring();
+    StampClock clock = shard.history().clock();
     return new ByteWriter()
         .varint(clock.millis(times.keptAfterStamp()))
         .varint(clock.millis(times.droppedThroughStamp(SegmentId.Kind.ALERTS)))

@@ -1,12 +1,12 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.store.ShardHistory;
-import dev.waypost.store.StampClock;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.doubt.Doubts;
+import dev.waypost.store.ShardHistory;
+import dev.waypost.store.StampClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -63,7 +63,9 @@ public final class SureTime implements Doubts.Source {
   }
 
   /// The earlier of a log's time and the sure time.
-  public long surely(long nowMicros) { return Math.min(nowMicros, read().sureMillis * 1000); }
+  public long surely(long nowMicros) {
+    return Math.min(nowMicros, read().sureMillis * 1000);
+  }
 
   /// The clock by which a shard's history ages. While the nodes' clocks are not believed, they may
   /// have been set back by mistake, which must make nothing older.

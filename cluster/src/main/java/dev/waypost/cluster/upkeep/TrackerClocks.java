@@ -1,6 +1,5 @@
 package dev.waypost.cluster.upkeep;
 
-import dev.waypost.store.ShardHistory;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
@@ -8,7 +7,7 @@ import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
-import dev.waypost.store.PositionArchive;
+import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,8 +32,7 @@ final class TrackerClocks {
     shards.serve(
         QUESTION,
         Shards.Freshness.CURRENT,
-        (shard, now) ->
-            Json.write(voteOf(shard.history(), Json.read(now, Long.class))));
+        (shard, now) -> Json.write(voteOf(shard.history(), Json.read(now, Long.class))));
   }
 
   /// It takes most of them, since some trackers of any large fleet are a whole hour off. It blocks.
@@ -49,7 +47,9 @@ final class TrackerClocks {
 
   private static Vote voteOf(ShardHistory history, long nowMillis) throws IOException {
     var tally = new Tally(nowMillis);
-    history.positions().forEachLiveSince(history.clock().stampAt((nowMillis - RECENT_MILLIS) * 1000), tally::take);
+    history
+        .positions()
+        .forEachLiveSince(history.clock().stampAt((nowMillis - RECENT_MILLIS) * 1000), tally::take);
     return tally.vote();
   }
 

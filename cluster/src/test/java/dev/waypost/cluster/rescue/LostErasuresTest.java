@@ -3,14 +3,18 @@ package dev.waypost.cluster.rescue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.control.ErasureOrders.Stage;
 import dev.waypost.cluster.control.MemoryControl;
 import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.doubt.HeldBackException;
+import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.model.Erasure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -34,6 +38,21 @@ class LostErasuresTest {
     assertThat(first.view().list(ErasureOrders.OPEN)).isEqualTo(Map.of("a1", Stage.ERASING));
     assertThat(doubted.reason().orElseThrow()).contains("truck").doesNotContain("van");
     assertThat(new LostErasures(state).isAny()).isFalse();
+  }
+
+  @Test
+  void aRepeatedErasureTakesItsDeviceOutOfItsGroups() throws IOException {
+    var group =
+        new Change()
+            .put(DeviceGroups.HEADS, "acme\nparked", new DeviceGroups.Head("acme", "parked"));
+    new DeviceGroups(first.view(), "acme")
+        .setPage("parked", Memberships.pageOf("acme", "van"), List.of("van"), group);
+    first.commit(group);
+    orderAlone("a1", "van", "live");
+
+    rejoin().repeat(first, _ -> true);
+
+    assertThat(new DeviceGroups(first.view(), "acme").members("parked")).isEmpty();
   }
 
   /// The lone node may have had an operator of that name only for a trial.

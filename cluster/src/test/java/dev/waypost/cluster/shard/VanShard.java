@@ -231,9 +231,12 @@ final class VanShard {
   /// As an owner logs them.
   void send(List<Position> positions) throws IOException {
     var rows = new PositionWriter();
-    positions.forEach(rows::add); send(rows); }
+    positions.forEach(rows::add);
+    send(rows);
+  }
 
- void send(PositionWriter rows) throws IOException { applySifted(entryOf(List.of(), rows));
+  void send(PositionWriter rows) throws IOException {
+    applySifted(entryOf(List.of(), rows));
   }
 
   /// An owner sifts what it logs.

@@ -112,14 +112,25 @@ class WrongClockTest {
     var row = new PositionWriter();
     seq++;
     row.add(
-        DeviceKey.of(VanShard.OPERATOR, "van"), 0, Position.ABSENT, seq, timeMillis,
-        520_000_000, 210_000_000, Position.UNKNOWN, Position.UNKNOWN, seq, Position.ABSENT);
+        DeviceKey.of(VanShard.OPERATOR, "van"),
+        0,
+        Position.ABSENT,
+        seq,
+        timeMillis,
+        520_000_000,
+        210_000_000,
+        Position.UNKNOWN,
+        Position.UNKNOWN,
+        seq,
+        Position.ABSENT);
     shard.send(row);
   }
 
   private List<Long> receivedMillis() throws IOException {
     byte[] rows =
-        shard.history().positions()
+        shard
+            .history()
+            .positions()
             .read(Selection.of(VanShard.OPERATOR), SlotRange.ALL, PositionArchive.Place.START, 99)
             .rows();
     List<Long> times = new ArrayList<>();

@@ -46,13 +46,13 @@ public record GroupsApi(
   }
 
   private void list(Call call) {
-    var groups = new DeviceGroups(control.newestInReach(), call.operator());
+    var groups = NamedGroups.today(control, call.operator());
     call.json(Map.of("groups", groups.names().stream().map(name -> brief(groups, name)).toList()));
   }
 
   private void show(Call call) {
     String name = nameIn(call);
-    var groups = new DeviceGroups(control.newestInReach(), call.operator());
+    var groups = NamedGroups.today(control, call.operator());
     groups.require(name);
     List<String> devices = groups.members(name).sorted().toList();
     call.json(new Shown(call.operator(), name, devices.size(), devices));

@@ -4,6 +4,9 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.HEAD;
 
 import dev.waypost.cluster.Node;
+import dev.waypost.server.auth.Authenticator;
+import dev.waypost.server.auth.Caller;
+import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Replies;
 import dev.waypost.server.http.Routes;
 import dev.waypost.server.problem.Problem;
@@ -16,10 +19,11 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/// What load balancers and Prometheus ask of one node, without a key.
+/// What load balancers and Prometheus ask of one node. None of it needs a key, but only the admin
+/// key is told operators' names.
 ///
 /// @param moreMetrics gives those that are not in the node's registry
-public record HealthApi(Node node, Supplier<String> moreMetrics) {
+public record HealthApi(Node node, Authenticator keys, Supplier<String> moreMetrics) {
   private static final String LIVENESS = "/healthz";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -49,10 +53,14 @@ public record HealthApi(Node node, Supplier<String> moreMetrics) {
   }
 
   private void metrics(RoutingContext context) {
+    String key = Routes.bearer(context);
+    Caller caller = key == null ? null : keys.recognise(key);
+    boolean isAdmin = caller != null && caller.scopes().contains(Scope.ADMIN);
+    String all = node.registry().scrape() + moreMetrics.get();
     context
         .response()
         .putHeader("Content-Type", PROMETHEUS_TEXT)
-        .end(node.registry().scrape() + moreMetrics.get());
+        .end(isAdmin ? all : NamelessMetrics.of(all));
   }
 
   private void readiness(RoutingContext context) {

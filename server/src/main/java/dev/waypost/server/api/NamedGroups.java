@@ -1,6 +1,7 @@
 package dev.waypost.server.api;
 
 import dev.waypost.cluster.control.Control;
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.server.http.Call;
 import dev.waypost.server.problem.Problem;
@@ -17,9 +18,17 @@ record NamedGroups(DeviceGroups groups, List<String> names) {
   static NamedGroups in(Call call, Control control) {
     List<String> names = Params.ids(call, "group");
     return checked(
-        new DeviceGroups(
-            names.isEmpty() ? control.view() : control.newestInReach(), call.operator()),
+        names.isEmpty()
+            ? new DeviceGroups(control.view(), call.operator())
+            : today(control, call.operator()),
         names);
+  }
+
+  /// A group's changes are not spread, so only the control group is sure of its members.
+  static DeviceGroups today(Control control, String operator) {
+    var groups = new DeviceGroups(control.refresh(), operator);
+    new DoubtedErasures(control).requireReadable(operator);
+    return groups;
   }
 
   /// Refuses an unknown name. Only then does it ask the control group.

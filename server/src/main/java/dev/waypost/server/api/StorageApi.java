@@ -15,7 +15,6 @@ import dev.waypost.cluster.catalog.ErasedZones;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.doubt.DoubtedErasures;
-import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.feed.Restores;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.OperatorLimits;
@@ -140,7 +139,6 @@ public record StorageApi(Node node) {
     Map<String, Map<String, ?>> tables = new HashMap<>();
     Stream.of(
             Keys.TABLE,
-            SuspendedKeys.TABLE,
             AdminKey.TABLE,
             RetentionPolicy.TABLE,
             OperatorLimits.TABLE,

@@ -238,7 +238,8 @@ public final class Keys implements Authenticator {
 
   private void requireUnsuspended(Caller caller) {
     if (isSuspended(caller)) {
-      throw Problem.of(new HeldBackException("after an override, keys are suspended", Doubt.KEYS));
+      throw Problem.of(
+          new HeldBackException("after a restore or an override, keys are suspended", Doubt.KEYS));
     }
   }
 

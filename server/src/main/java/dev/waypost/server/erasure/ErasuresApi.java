@@ -9,7 +9,6 @@ import dev.waypost.cluster.Node;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.ErasureOrders;
 import dev.waypost.cluster.erasure.Erasures;
-import dev.waypost.cluster.group.GroupKeeper;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.formats.value.TypedIds;
 import dev.waypost.model.AlertIds;
@@ -31,8 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/erasures`, and the erasure of an operator.
-public record ErasuresApi(
-    Node node, OperatorRemoval operators, KnownNames names, GroupKeeper groups) {
+public record ErasuresApi(Node node, OperatorRemoval operators, KnownNames names) {
   private static final int ID_BYTES = 12;
   private static final int MOST_A_DAY = 1_000;
 
@@ -88,7 +86,7 @@ public record ErasuresApi(
     }
     requireRoom(order);
     call.confirmAfresh();
-    groups.takeOut(order);
+
     carryOut(call, order);
   }
 

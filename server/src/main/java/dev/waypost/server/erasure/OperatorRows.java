@@ -23,7 +23,8 @@ public record OperatorRows(Control control, Erasure order) {
   }
 
   /// Revokes its keys, and removes its recomputations, sinks, groups, sources and limits. It looks
-  /// again until there are none, since a key can add more until it is revoked.
+  /// again until there are none, since a key can add more until it is revoked, and one change may
+  /// not hold all groups.
   public void removeAll() {
     for (ControlView view = control.refresh();
         !removalIn(view, order.operator()).isEmpty();
@@ -52,10 +53,7 @@ public record OperatorRows(Control control, Erasure order) {
 
   private boolean commit(ControlView seen, Change change) {
     requireDue(seen);
-    return control.commit(
-        change
-            .ifUnchanged(seen, ErasureOrders.ALL, order.id())
-            .ifUnchanged(seen, ErasureOrders.OPEN, order.id()));
+    return control.commit(ErasureOrders.ifUnchanged(seen, order, change));
   }
 
   /// Whether the tables hold anything of an operator's, be it only a revoked key or an erasure.
@@ -73,7 +71,7 @@ public record OperatorRows(Control control, Erasure order) {
         .forEach(key -> removal.put(Keys.TABLE, key.id(), key.asRevoked()));
     Recomputations.removeAllOf(operator, view, removal);
     Sinks.removeAllOf(operator, view, removal);
-    new DeviceGroups(view, operator).erase(null, removal);
+    new DeviceGroups(view, operator).eraseSome(null, removal);
     SourcesApi.removeAllOf(operator, view, removal);
     if (view.get(OperatorLimits.TABLE, operator).isPresent()) {
       removal.delete(OperatorLimits.TABLE, operator);

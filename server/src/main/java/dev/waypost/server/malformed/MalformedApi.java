@@ -2,6 +2,7 @@ package dev.waypost.server.malformed;
 
 import static io.vertx.core.http.HttpMethod.GET;
 
+import dev.waypost.cluster.doubt.DoubtedErasures;
 import dev.waypost.formats.value.TimeReader;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.http.Call;
@@ -11,7 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// `GET /v1/malformed`.
-public record MalformedApi(MalformedCopies copies) {
+public record MalformedApi(MalformedCopies copies, DoubtedErasures doubted) {
   private static final int MOST_LISTED = 1_000;
 
   record Shown(
@@ -43,6 +44,7 @@ public record MalformedApi(MalformedCopies copies) {
 
   private void list(Call call) {
     int limit = call.intParam("limit", MessageFaults.MOST_PER_OPERATOR, 1, MOST_LISTED);
+    doubted.requireReadable(call.operatorOrAll());
     List<Shown> shown = copies.gather(call.operatorOrAll(), limit).stream().map(Shown::of).toList();
     call.json(Map.of("malformed", shown));
   }

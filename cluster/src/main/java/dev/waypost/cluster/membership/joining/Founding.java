@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.doubt.SuspendedKeys;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
@@ -73,6 +74,7 @@ public record Founding(
     Level.found(change);
     if (backup != null) {
       backup.addTablesTo(change);
+      SuspendedKeys.begin(ControlView.EMPTY.with(change).orElseThrow(), change);
     }
     founders.forEach(member -> change.put(Member.TABLE, member.id().text(), member));
     placements.forEach(placement -> change.put(GroupPlacement.TABLE, placement.group(), placement));
