@@ -38,6 +38,7 @@ A clock that is put right looks like one that has just gone wrong backwards. Bot
 ## What is left
 
 - What came while the clocks were wrong keeps its wrong `received_at`.
+- An erasure that was ordered ahead counts as given when its shard first logged by the right time. So it also drops the positions that its device took between the two, if they come later.
 - While the clocks are wrongly behind, a late copy of an erased position is saved if it is timed after the moment to which they were set back. It is hidden again once they are right, but stays in the files.
 - A real outage of three quarters of the lead, during the lead, passes for an undoing. An erasure that was ordered by the wrong clock then reaches to the end of the outage.
 - Searches that need only a lower bound still take a time for a stamp. During a lead they read from the set-back on, which is more than they need.

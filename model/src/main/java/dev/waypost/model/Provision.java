@@ -277,10 +277,10 @@ public enum Provision {
   /// a replica's files.
   THE_LOG_ALONE_DECIDES(Rules.V7),
 
-  /// A stamp that a wrong clock has left ahead is not taken for the time.
+  /// After the clocks are set back, stamps rise slowly, and a note says what time each stands for.
   WRONG_CLOCKS_LEAVE_NO_HARM(Rules.V7),
 
-  /// Erasures, restores and joins reach groups, whatever their size and number.
+  /// Control tables that groups have made too long for one message are sent in pieces.
   GROUPS_MEET_EVERY_DUTY(Rules.V7),
 
   /// No revision of an operator's changes a time for which the zone is or was locked.

@@ -52,7 +52,7 @@ final class Canvass {
   Canvass(Peers peers, Mirror mirror) {
     this.peers = peers;
     this.mirror = mirror;
-    peers.register(NEWS, knownVersion -> mirror.view().since(knownVersion));
+    peers.register(NEWS, knownVersion -> Delta.toSend(mirror.view(), knownVersion, peers));
     peers.register(KEEP, this::keep);
     peers.register(
         RELAY,
@@ -217,11 +217,12 @@ final class Canvass {
       NodeId node, ControlView known, Duration patience, Set<NodeId> heard) {
     return peers
         .call(node, NEWS, known.version(), patience)
-        .thenAccept(
+        .thenAcceptAsync(
             news -> {
-              mirror.advance(news);
+              mirror.advance(news, peers);
               heard.add(node);
-            })
+            },
+            Thread::startVirtualThread)
         .exceptionally(_ -> null);
   }
 }

@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.ControlMachine.Proposal;
 import dev.waypost.cluster.peer.Json;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.NodeId;
+import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.LogViewer;
 import dev.waypost.cluster.raft.RaftGroup;
@@ -52,7 +53,7 @@ public final class ControlGroup implements Control, ReplicaKind {
     this.mirror = mirror;
     machine = new ControlMachine(mirror::advance, mirror.lost());
     canvass = new Canvass(peers, mirror);
-    peers.register(LOGGED, knownVersion -> replayLog().since(knownVersion));
+    peers.register(LOGGED, knownVersion -> Delta.toSend(replayLog(), knownVersion, peers));
     raft.serveOnLeader(METHOD, this::answer);
     if (raft.stored().contains(CONTROL)) {
       raft.open(CONTROL, List.of(), machine);
@@ -106,7 +107,10 @@ public final class ControlGroup implements Control, ReplicaKind {
     ControlView known = view();
     List<String> names = leftOut.stream().map(Table::name).toList();
     List<Row> writes =
-        Peers.await(peers.call(replica, LOGGED, known.version(), REPLAY_PATIENCE)).rows().stream()
+        Peers.await(peers.call(replica, LOGGED, known.version(), REPLAY_PATIENCE))
+            .fetched(peers)
+            .rows()
+            .stream()
             .filter(row -> !names.contains(row.table()))
             .toList();
     return known.with(List.of(), writes).orElseThrow();
@@ -177,7 +181,11 @@ public final class ControlGroup implements Control, ReplicaKind {
     List<NodeId> holders = known.placement(CONTROL).holders();
     byte[] answer = awaitGroup(raft.callLeader(CONTROL, holders, METHOD, request, patience));
     Reply reply = Json.read(answer, Reply.class);
-    mirror.advance(reply.news());
+    try {
+      mirror.advance(reply.news(), peers);
+    } catch (PeerException e) {
+      throw new ControlUnavailableException("this node is still fetching the control tables", e);
+    }
     return reply.applied();
   }
 
@@ -217,7 +225,8 @@ public final class ControlGroup implements Control, ReplicaKind {
             byte[] entry = Entry.of(request.proposal(), group.term());
             applied = Json.read(Peers.await(group.submit(entry)), Boolean.class);
           }
-          return Json.write(new Reply(applied, machine.view().since(request.knownVersion())));
+          return Json.write(
+              new Reply(applied, Delta.toSend(machine.view(), request.knownVersion(), peers)));
         },
         VIRTUAL_THREADS);
   }

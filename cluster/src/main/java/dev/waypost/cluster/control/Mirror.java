@@ -2,6 +2,7 @@ package dev.waypost.cluster.control;
 
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.identity.CheckedFile;
+import dev.waypost.cluster.peer.Peers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ public final class Mirror implements AutoCloseable {
   private final LostRows lost;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final Object saving = new Object();
+  private final Object fetching = new Object();
   private final Chore teller;
   private final Chore saver;
   private volatile ControlView view;
@@ -114,6 +116,20 @@ public final class Mirror implements AutoCloseable {
 
   LostRows lost() {
     return lost;
+  }
+
+  /// Takes another node's news. It blocks if they must be fetched, which one thread does for all.
+  void advance(Delta news, Peers peers) {
+    Delta.Offered offered = news.offered();
+    if (offered == null) {
+      advance(news);
+      return;
+    }
+    synchronized (fetching) {
+      if (offered.version() > view.version()) {
+        advance(news.fetched(peers));
+      }
+    }
   }
 
   ControlView advance(Delta delta) {

@@ -84,7 +84,7 @@ public final class MirrorFeed implements AutoCloseable {
       }
       current = hasCurrentReplica.getAsBoolean();
     }
-    return new News(mirror.view().since(poll.knownVersion()), current);
+    return new News(Delta.toSend(mirror.view(), poll.knownVersion(), peers), current);
   }
 
   private void poll() throws InterruptedException {
@@ -135,7 +135,7 @@ public final class MirrorFeed implements AutoCloseable {
     Poll poll = new Poll(clusterId, mirror.view().version());
     try {
       News news = Peers.await(peers.callAt(source, POLL, poll, WAIT.plusSeconds(2)));
-      mirror.advance(news.delta());
+      mirror.advance(news.delta(), peers);
       return news.current();
     } catch (PeerException _) {
       return false;

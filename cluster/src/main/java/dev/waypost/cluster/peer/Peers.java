@@ -105,6 +105,7 @@ public final class Peers implements AutoCloseable {
   private final EventLoopGroup electionLoop = loops("peers-election", 1);
   private final ChannelGroup incoming = new DefaultChannelGroup(loops.next());
   private final MeterRegistry meters;
+  private final Offers offers;
 
   private Peers(
       Peer self, PeerTls tls, Function<NodeId, Optional<Address>> directory, MeterRegistry meters)
@@ -112,6 +113,7 @@ public final class Peers implements AutoCloseable {
     this.self = self;
     this.directory = directory;
     this.meters = meters;
+    offers = new Offers(this);
     Gauge.builder("waypost.peer.connections", incoming::size)
         .description("Open connections from other nodes")
         .register(meters);
@@ -195,6 +197,10 @@ public final class Peers implements AutoCloseable {
             Frames.splitter(),
             new Responder(this));
     channel.config().setAutoRead(true);
+  }
+
+  public Offers offers() {
+    return offers;
   }
 
   public Peer self() {

@@ -1,6 +1,7 @@
 package dev.waypost.cluster.membership.joining;
 
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Delta;
 import dev.waypost.cluster.control.Mirror;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.peer.Json;
@@ -38,7 +39,7 @@ final class FirstView {
   ControlView fetchFrom(Address source) throws IOException {
     byte[] bytes = Peers.await(peers.callAt(source, FETCH, true, TIMEOUT));
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      return Json.read(in.readAllBytes(), ControlView.class);
+      return Json.read(in.readAllBytes(), Delta.class).toView(peers);
     }
   }
 
@@ -46,7 +47,7 @@ final class FirstView {
     if (packed.length == 0 || System.nanoTime() - packedNanos > REPACK_NANOS) {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       try (OutputStream out = new GZIPOutputStream(bytes)) {
-        out.write(Json.write(mirror.view()));
+        out.write(Json.write(Delta.toSend(mirror.view(), 0, peers)));
       }
       packed = bytes.toByteArray();
       packedNanos = System.nanoTime();

@@ -3,6 +3,7 @@ package dev.waypost.cluster.membership.override;
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlGroup;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.Delta;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.control.Mirror;
@@ -63,7 +64,7 @@ public final class Overrides {
     SALVAGE
   }
 
-  private record Order(Action action, GroupPlacement placement, ControlView view) {}
+  private record Order(Action action, GroupPlacement placement, Delta view) {}
 
   private final Peers peers;
   private final ControlGroup control;
@@ -275,7 +276,7 @@ public final class Overrides {
             .ifPresent(
                 m -> change.put(Member.TABLE, other.text(), m.withState(Member.State.LEAVING)));
       } else if (!other.equals(heir)) {
-        order(other, new Order(Action.DELETE, alone, control.view()));
+        order(other, Action.DELETE, alone, control.view());
       }
     }
     // The heir must know who is barred before it takes an entry that they lack.
@@ -293,12 +294,13 @@ public final class Overrides {
         survivor.isEmpty()
             ? Action.START_EMPTY
             : needsSalvage(survey, placement) ? Action.SALVAGE : Action.GO_ON_ALONE;
-    order(heir, new Order(action, alone, view));
+    order(heir, action, alone, view);
     mirror.advance(view);
     control.commit(change);
   }
 
-  private void order(NodeId node, Order order) {
+  private void order(NodeId node, Action action, GroupPlacement placement, ControlView view) {
+    var order = new Order(action, placement, Delta.toSend(view, 0, peers));
     Peers.await(peers.call(node, OBEY, order, TIMEOUT));
   }
 
@@ -308,7 +310,7 @@ public final class Overrides {
     if (group != null && group.isCaughtUp()) {
       throw new IllegalStateException(name + " has an owner by now, so it is left as it is");
     }
-    mirror.adopt(order.view());
+    mirror.adopt(order.view().toView(peers));
     switch (order.action()) {
       case DELETE -> keeper.setAside(name);
       case START_EMPTY -> keeper.refound(order.placement());
