@@ -29,6 +29,6 @@ A node that refuses everything allocates little, and would keep a high figure fo
 
 ## What is not reserved
 
-- Halving a slice happens inside the engine, at a tick that every replica must agree on. It copies an eighth of a shard, or all of it at the upgrade from 0.5.0.
+- A compaction, or the halving of a slice, goes ahead alone if it does not fit, since every replica must do it at the same entry. The first copies one shard, and so does the second at the upgrade from 0.5.0.
 - An elected replica loads its engine whatever is free. Only standbys make way for it.
 - Held positions that fall back to the heap on a full disk, and the copies of a shard's notes, are seen only by the live heap.

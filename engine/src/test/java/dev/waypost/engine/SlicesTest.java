@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.query.EngineQuestions;
+import dev.waypost.engine.slice.SlicedEngine;
 import dev.waypost.engine.slice.Workers;
 import dev.waypost.engine.state.DeviceTable;
 import dev.waypost.engine.storage.Spill;
@@ -19,6 +20,7 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.PositionBatch;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
@@ -254,6 +256,22 @@ class SlicesTest {
     for (var question : questions) {
       assertThat(question.apply(shard.engine.queries())).isEqualTo(question.apply(whole.queries()));
     }
+  }
+
+  @Test
+  void theHalvingOfALargeSliceIsForetold() {
+    SlicedEngine engine = SlicedEngine.of(whole, SlotRange.ALL, Workers.ALONE);
+    var rows = new PositionWriter();
+    IntStream.range(0, 17_000).forEach(i -> rows.add(at(OPERATOR, "d" + i, IN, 1)));
+    var batch = new PositionBatch().decode(rows.array(), 0, rows.size());
+    double foretold = 0;
+    while (engine.slices().size() == 1) {
+      assertThat(foretold).isZero();
+      foretold = engine.partHalvedNext();
+      engine.apply(Tick.of(wallMillis, 0, 0), batch, ofWhole);
+      batch.clear();
+    }
+    assertThat(foretold).isEqualTo(1);
   }
 
   @Test

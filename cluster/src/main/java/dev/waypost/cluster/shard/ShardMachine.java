@@ -391,13 +391,13 @@ public final class ShardMachine implements Machine {
     return APPLIED;
   }
 
-  /// A compaction copies the engine, and a split captures it and halves its slices.
   private EngineRoom.Lease roomFor(Entry entry, Shard current) throws IOException {
-    long bytes = current.footprint().bytes();
-    boolean isMoved = current.state().isMovedBy(entry);
-    return isMoved || splitIn(entry) != null
-        ? node.roles().room().awaitCopy(isMoved ? bytes : bytes / 2, stopping::isDone)
-        : EngineRoom.Lease.NONE;
+    long engineBytes = current.footprint().bytes();
+    long bytes = (long) (engineBytes * current.state().partCopiedBy(entry));
+    bytes += splitIn(entry) == null ? 0 : EngineRoom.captureBytes(engineBytes);
+    return bytes == 0
+        ? EngineRoom.Lease.NONE
+        : node.roles().room().awaitCopy(bytes, stopping::isDone);
   }
 
   private static Command.@Nullable Split splitIn(Entry entry) {

@@ -52,6 +52,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardState {
   private static final Logger LOG = LoggerFactory.getLogger(ShardState.class);
 
+  /// A slice is captured, and each half begins with rows for all its devices and an eighth more.
+  private static final double HALVING_COPIES = 2.5;
+
   /// The state after one entry, to be written out on any thread.
   public record Image(
       LogTally ledger,
@@ -221,9 +224,13 @@ public final class ShardState {
         && entry.commands().stream().anyMatch(Command.Retain.class::isInstance);
   }
 
-  /// Whether an entry takes the engine to a later generation of the catalog, which copies it.
-  boolean isMovedBy(Entry entry) throws IOException {
-    return !ledger.isEmpty() && generation() < generationFor(entry);
+  /// How many times the engine's size an entry needs besides, to move it to a later generation of
+  /// the catalog or to halve a slice.
+  double partCopiedBy(Entry entry) throws IOException {
+    if (!ledger.isEmpty() && generation() < generationFor(entry)) {
+      return 1;
+    }
+    return engine() instanceof SlicedEngine sliced ? HALVING_COPIES * sliced.partHalvedNext() : 0;
   }
 
   private int generationFor(Entry entry) throws IOException {

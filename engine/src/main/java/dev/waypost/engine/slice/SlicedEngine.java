@@ -175,6 +175,14 @@ public final class SlicedEngine implements CurrentEngine {
     common.digest.addAlerts(out.array(), from, out.size() - from);
   }
 
+  /// The part of its devices that the next tick will copy, if that halves a large slice, or else 0.
+  public double partHalvedNext() {
+    Slice next = (ticks + 1) % TICKS_BETWEEN_LARGE_HALVINGS == 0 ? nextToHalve() : null;
+    return next == null || next.devices() <= DEVICES_HALVED_IN_TICK
+        ? 0
+        : (double) next.devices() / count(Counter.DEVICES);
+  }
+
   private void halveSome() throws IOException {
     long halved = 0;
     for (Slice next = nextToHalve(); next != null; next = nextToHalve()) {

@@ -55,6 +55,7 @@ public final class CpuLoad {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private long sampledNanos = System.nanoTime();
   private long ownNanos = system.getProcessCpuTime();
+  private final double quota = quotaIn(Path.of("/sys/fs/cgroup"));
   private Ticks ticks = readTicks();
   private double latest;
   private double load;
@@ -88,9 +89,26 @@ public final class CpuLoad {
     // A container's quota may be used up while the processors idle.
     long usedNanos = system.getProcessCpuTime() - ownNanos;
     ownNanos += usedNanos;
-    double ofQuota = (double) usedNanos / sinceNanos / system.getAvailableProcessors();
+    double ofQuota =
+        (double) usedNanos / sinceNanos / Math.min(system.getAvailableProcessors(), quota);
     latest = Math.clamp(Math.max(ofProcessors, ofQuota), 0, 1);
     load = latest + (load - latest) * Math.exp(-(double) sinceNanos / MEMORY.toNanos());
+  }
+
+  /// The cores' worth of time that a container may use. Java rounds that up to whole processors.
+  static double quotaIn(Path cgroup) {
+    try {
+      String limit =
+          Files.exists(cgroup.resolve("cpu.max"))
+              ? Files.readString(cgroup.resolve("cpu.max"))
+              : Files.readString(cgroup.resolve("cpu/cpu.cfs_quota_us"))
+                  + Files.readString(cgroup.resolve("cpu/cpu.cfs_period_us"));
+      String[] micros = limit.split("\\s+", -1);
+      double cores = Double.parseDouble(micros[0]) / Double.parseDouble(micros[1]);
+      return cores > 0 ? cores : Double.POSITIVE_INFINITY;
+    } catch (IOException | RuntimeException _) {
+      return Double.POSITIVE_INFINITY; // There is none, or it reads "max".
+    }
   }
 
   /// None except on Linux. The JVM's own figure is of all processors, also if the node is pinned.

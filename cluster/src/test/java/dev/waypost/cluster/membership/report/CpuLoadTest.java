@@ -2,10 +2,31 @@ package dev.waypost.cluster.membership.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CpuLoadTest {
+  @Test
+  void aContainersQuotaIsNotRoundedUp(@TempDir Path cgroup) throws IOException {
+    assertThat(CpuLoad.quotaIn(cgroup)).isInfinite();
+
+    Path first = Files.createDirectory(cgroup.resolve("cpu"));
+    Files.writeString(first.resolve("cpu.cfs_period_us"), "100000\n");
+    Files.writeString(first.resolve("cpu.cfs_quota_us"), "-1\n");
+    assertThat(CpuLoad.quotaIn(cgroup)).isInfinite();
+    Files.writeString(first.resolve("cpu.cfs_quota_us"), "250000\n");
+    assertThat(CpuLoad.quotaIn(cgroup)).isEqualTo(2.5);
+
+    Files.writeString(cgroup.resolve("cpu.max"), "max 100000\n");
+    assertThat(CpuLoad.quotaIn(cgroup)).isInfinite();
+    Files.writeString(cgroup.resolve("cpu.max"), "150000 100000\n");
+    assertThat(CpuLoad.quotaIn(cgroup)).isEqualTo(1.5);
+  }
+
   @Test
   void onlyTheProcessorsThatTheNodeMayUseCount() {
     List<String> status = List.of("Cpus_allowed:\te", "Cpus_allowed_list:\t1-2,10");
