@@ -25,7 +25,7 @@ The parts that pass, such as credit, sinks' pages and Kafka's batches, have no r
 
 What a collection leaves in use is no measure under G1, which lets old garbage grow to about 70% of the heap before it marks. `LiveHeap` takes the least over a whole round of marking, so it lags by a round and does not cry wolf.
 
-A node that refuses everything allocates little, and would keep a high figure for many minutes. `System.gc()` is concurrent here, and a new marking drops the regions that the last one chose to free. So such a node makes garbage until a collection comes, once a second.
+A node that refuses everything allocates little, and would keep a high figure for many minutes. `System.gc()` is concurrent here, and a new marking drops the regions that the last one chose to free. So such a node makes garbage until a collection comes, once a second. It asks for a round only after 20 s without one, as other collectors need.
 
 ## What is not reserved
 

@@ -10,6 +10,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
@@ -31,6 +32,10 @@ public final class LiveHeap {
 
   private static final int LITTER_BYTES = 64 << 10;
 
+  /// G1 has begun another round by then, unless it has more room than the launcher leaves it. The
+  /// serial and parallel collectors begin one only when their old generation is full.
+  static final int MOST_CALLS_IN_A_ROUND = 20;
+
   private static final Set<String> HEAP_POOLS =
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
@@ -38,9 +43,11 @@ public final class LiveHeap {
           .collect(toSet());
 
   /// That of this process, which keeps [HeapPlan#HERE] up to date from its first use on.
-  public static final LiveHeap HERE = new LiveHeap(HeapPlan.HERE).listening();
+  public static final LiveHeap HERE = new LiveHeap(HeapPlan.HERE, System::gc).listening();
 
   private final HeapPlan plan;
+  private final Runnable beginRound;
+  private final AtomicInteger callsInRound = new AtomicInteger();
 
   // The least in use since the last pause of a marking, and between that and the one before.
   private long leastBytes;
@@ -51,7 +58,8 @@ public final class LiveHeap {
   @SuppressWarnings("unused") // Written so that the compiler cannot leave the allocation out.
   private volatile byte[] litter = {};
 
-  LiveHeap(HeapPlan plan) {
+  LiveHeap(HeapPlan plan, Runnable beginRound) {
+    this.beginRound = beginRound;
     this.plan = plan;
   }
 
@@ -97,15 +105,20 @@ public final class LiveHeap {
           case WHOLE -> usedBytes;
         });
     if (reach != Reach.YOUNG) {
+      callsInRound.set(0);
       leastBeforeBytes = leastBytes;
       leastBytes = usedBytes;
     }
   }
 
   /// Brings on a collection if the heap seems short and has had none since the last call. A node
-  /// that refuses work allocates too little to learn that it has room again. Asking for one would
-  /// not do, as G1 then begins another marking before it has freed what the last one found.
+  /// that refuses work allocates too little to learn that it has room again. Asking for one comes
+  /// last, as G1 then begins another marking before it has freed what the last one found.
   public void refresh() {
+    if (plan.isAt(HeapPlan.Mark.SHORT) && callsInRound.incrementAndGet() > MOST_CALLS_IN_A_ROUND) {
+      callsInRound.set(0);
+      beginRound.run();
+    }
     for (long left = plan.heapBytes();
         left > 0 && !hasCollected && plan.isAt(HeapPlan.Mark.SHORT);
         left -= LITTER_BYTES) {

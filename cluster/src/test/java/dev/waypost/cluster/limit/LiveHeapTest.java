@@ -7,11 +7,12 @@ import dev.waypost.cluster.limit.LiveHeap.Reach;
 import dev.waypost.model.HeapPlan;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LiveHeapTest {
   private final HeapPlan plan = new HeapPlan(1_000);
-  private final LiveHeap heap = new LiveHeap(plan);
+  private final LiveHeap heap = new LiveHeap(plan, () -> this.heap.onCollected(Reach.WHOLE, 100));
 
   @Test
   void garbageThatOnlyAwaitsItsRoundIsNotLive() {
@@ -30,6 +31,15 @@ class LiveHeapTest {
     assertThat(plan.liveBytes()).isEqualTo(500);
     heap.onCollected(Reach.WHOLE, 800);
     assertThat(plan.liveBytes()).isEqualTo(800);
+  }
+
+  @Test
+  void aHighFigureDoesNotLastForWantOfARound() {
+    heap.onCollected(Reach.WHOLE, 950);
+    IntStream.range(0, LiveHeap.MOST_CALLS_IN_A_ROUND).forEach(_ -> heap.refresh());
+    assertThat(plan.liveBytes()).isEqualTo(950);
+    heap.refresh();
+    assertThat(plan.liveBytes()).isEqualTo(100);
   }
 
   @Test
