@@ -1,6 +1,6 @@
 # What is left of late visits at an edge
 
-[A late visit that ends in a margin waits for its device](../late-visits-that-end-in-a-margin.md). That rule removed 21 of 22 false exits in 700 stories, and leaves three cases open.
+[A late visit that ends in a margin waits for its device](../late-visits-that-end-in-a-margin.md). That rule removed 21 of 22 false exits in 700 stories, and left three cases open. They are [fixed](late-visits-at-the-gate.md) in 0.7.0.
 
 | Case | How often | Cause | Test |
 |---|---|---|---|

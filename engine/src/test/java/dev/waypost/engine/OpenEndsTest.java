@@ -4,18 +4,24 @@ import static dev.waypost.engine.Trip.EDGE;
 import static dev.waypost.engine.Trip.IN;
 import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.join;
+import static dev.waypost.model.Alert.Type.ENTER;
+import static dev.waypost.model.Alert.Type.EXIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.zone.ZoneRules;
+import dev.waypost.model.Alert;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.Position;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenEndsTest {
   private static final String[] VISIT = {"enter A 17 late", "exit A 34 late"};
 
+  private final Random random = new Random(1);
   private Trip trip = Trip.nearA();
 
   private List<Position> stayUnheard() {
@@ -92,6 +99,53 @@ class OpenEndsTest {
       trip.seconds(1).restart();
     }
     trip.expect(VISIT[0], VISIT[1], "enter A 65");
+  }
+
+  /// Its turn is held as a possible glitch, and believed together with its way back in.
+  @Test
+  void alsoIfItTurnsRoundBeyondTheMarginAndComesBackIn() {
+    noisy(0.3, 60, -8);
+    trip.live(along(way(-8, -30, 8), 0.3)).live(along(List.of(-30.0), 0.3));
+    trip.live(along(way(-30, 80, 8), 0.3)).live(along(Collections.nCopies(4, 80.0), 0.3));
+    assertThat(trip.alerts()).map(Alert::type).containsExactly(ENTER, EXIT, ENTER);
+  }
+
+  /// After its stop, the average of its positions is still inside when the backlog ends.
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8})
+  void soItIsIfItHadStoppedJustInsideTheGate(int outside) {
+    noisy(2, 12, -outside);
+    trip.live(along(way(-outside, -300, 6), 2)).seconds(100);
+    assertThat(trip.alerts()).map(Alert::type).containsExactly(ENTER, EXIT);
+  }
+
+  /// Unheard, it drives so far into the zone, stands for two minutes, and pulls out to the gate. It
+  /// has stood there for some time when its backlog comes.
+  private void noisy(double noiseMeters, double inside, double gate) {
+    trip.live(along(Collections.nCopies(40, -260.0), noiseMeters));
+    List<Position> backlog =
+        join(
+            along(way(-260, inside, 6), noiseMeters),
+            along(Collections.nCopies(24, inside), noiseMeters),
+            along(way(inside, gate, 5), noiseMeters));
+    Position heard = backlog.removeLast();
+    trip.send(heard.withFloor(heard.seq()));
+    trip.live(along(Collections.nCopies(5, gate), noiseMeters)).send(backlog);
+  }
+
+  /// Metres inside the edge, every 5 s.
+  private static List<Double> way(double from, double to, double mps) {
+    double step = Math.copySign(5 * mps, to - from);
+    return Stream.concat(
+            Stream.iterate(from + step, at -> (to - at) * step > 0, at -> at + step), Stream.of(to))
+        .toList();
+  }
+
+  private List<Position> along(List<Double> way, double noiseMeters) {
+    return way.stream()
+        .map(inside -> EDGE.east(random.nextGaussian(-inside, noiseMeters)))
+        .flatMap(place -> trip.record(place, 1).stream())
+        .toList();
   }
 
   @Test

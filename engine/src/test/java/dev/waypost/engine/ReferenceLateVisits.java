@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// The part of the [ReferenceModel] that is about backlogs which come after their wait. Each is
 /// judged by a copy of the model from before its outage, and its whole visits are logged where they
 /// break no order.
 final class ReferenceLateVisits {
+  /// A visit that waits for the device to leave a margin, which its backlog's `noise` may widen.
+  record OpenEnd(String zone, boolean droveOut, float noise) {}
+
   /// An outage that was given up.
   private final class Lost {
     final Heard after;
@@ -37,8 +40,7 @@ final class ReferenceLateVisits {
     /// The first exit that had to wait for a verdict.
     long deferredIndex = Long.MAX_VALUE;
 
-    /// The zones whose visits wait for the device to leave the margin, and whether it drove out.
-    final Map<String, Boolean> openEnds = new HashMap<>();
+    final List<OpenEnd> openEnds = new ArrayList<>();
 
     Lost(Heard after, Heard next, ReferenceModel outset) {
       this.outset = outset;
@@ -50,23 +52,23 @@ final class ReferenceLateVisits {
       deferredIndex = Math.min(deferredIndex, exitIndex);
     }
 
-    boolean waits(String zone, boolean droveOut) {
+    boolean waits(OpenEnd end) {
       return waitsForMargins
-          && !pairs.isInside(zone)
+          && !pairs.isInside(end.zone)
           && (pairs.previous == null
               || index(pairs.previous) < index(next)
-              || wouldStay.test(zone, droveOut));
+              || wouldStay.test(
+                  pairs.previous.timeMillis() - next.timeMillis() < 300_000
+                      ? end
+                      : new OpenEnd(end.zone, end.droveOut, 0)));
     }
 
-    boolean noteIfWaits(String zone, boolean droveOut) {
-      if (waits(zone, droveOut)) {
-        openEnds.put(zone, droveOut);
-      }
-      return openEnds.containsKey(zone);
+    boolean noteIfWaits(OpenEnd end) {
+      return waits(end) && openEnds.add(end);
     }
 
     boolean hasWaitedEnough() {
-      return openEnds.entrySet().stream().anyMatch(end -> !waits(end.getKey(), end.getValue()));
+      return !openEnds.stream().allMatch(this::waits);
     }
 
     boolean awaitsDevice() {
@@ -83,16 +85,14 @@ final class ReferenceLateVisits {
 
   final List<Alert> alerts = new ArrayList<>();
   boolean waitsForMargins = true;
-  private final BiPredicate<String, Boolean> wouldStay;
+  private final Predicate<OpenEnd> wouldStay;
   private final ReferencePairs pairs;
   private final Supplier<ReferenceModel> twins;
   private final List<Lost> lost = new ArrayList<>();
   private final Map<String, Last> lasts = new HashMap<>();
 
   ReferenceLateVisits(
-      ReferencePairs pairs,
-      Supplier<ReferenceModel> twins,
-      BiPredicate<String, Boolean> wouldStay) {
+      ReferencePairs pairs, Supplier<ReferenceModel> twins, Predicate<OpenEnd> wouldStay) {
     this.wouldStay = wouldStay;
     this.pairs = pairs;
     this.twins = twins;
@@ -203,6 +203,7 @@ final class ReferenceLateVisits {
       all.addFirst(outage.after);
     }
     all.add(outage.next);
+    Predicate<String> unknown = zone -> !hasHadEpisode(outage, zone);
     int from = 0;
     for (int to = 1; to <= all.size(); to++) {
       if (to == all.size() || ReferenceModel.isOutage(all.get(to - 1), all.get(to))) {
@@ -218,13 +219,13 @@ final class ReferenceLateVisits {
               });
           stretch = stretch.subList(1, stretch.size());
         }
-        boolean ruledOn = twin.judgeAlone(stretch, to == all.size() ? outage.following : List.of());
+        boolean ruledOn =
+            twin.judgeAlone(stretch, to == all.size() ? outage.following : List.of(), unknown);
         if (to == all.size() && !ruledOn && outage.early && awaitsFollowing(outage)) {
           outage.filled = false;
           outage.firstUnreadAt = outage.lastUnreadAt;
         } else if (to == all.size()) {
-          twin.endAlone(
-              pairs, zone -> !hasHadEpisode(outage, zone), outage::noteIfWaits, outage::defer);
+          twin.endAlone(pairs, unknown, outage::noteIfWaits, outage::defer);
         }
         admit(outage, twin.alerts(), undecidedIndex);
         from = to;

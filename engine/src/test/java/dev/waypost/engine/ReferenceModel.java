@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -144,13 +143,16 @@ final class ReferenceModel {
   }
 
   /// Judges positions that are in order, for a model that has had no others. Those that follow only
-  /// serve to rule on them. Returns whether that was enough.
-  boolean judgeAlone(List<Heard> positions, List<Heard> following) {
+  /// serve to rule on them, and to end its stays in the `unknown` zones. Returns whether that was
+  /// enough.
+  boolean judgeAlone(List<Heard> positions, List<Heard> following, Predicate<String> unknown) {
     positions.forEach(this::take);
     int first = last.position().latE7() == 0 ? Math.min(1, following.size()) : 0;
     following.subList(0, first).forEach(this::take);
     long end = last.arrival.index();
-    for (int i = first; i < following.size() && hasSuspectBy(end); i++) {
+    for (int i = first;
+        i < following.size() && (hasSuspectBy(end) || pairs.isWithinAny(unknown));
+        i++) {
       take(following.get(i));
     }
     if (!hasSuspectBy(end)) {
@@ -168,7 +170,7 @@ final class ReferenceModel {
   void endAlone(
       ReferencePairs device,
       Predicate<String> unknown,
-      BiPredicate<String, Boolean> waits,
+      Predicate<ReferenceLateVisits.OpenEnd> waits,
       LongConsumer defer) {
     int shown = alerts().size();
     Predicate<String> mayEnd =
@@ -178,16 +180,13 @@ final class ReferenceModel {
                     .skip(shown)
                     .noneMatch(
                         alert -> alert.type() == Alert.Type.ENTER && alert.zone().equals(zone)));
-    Runnable setAside =
-        () ->
-            pairs.dropFromMargins(
-                (zone, droveOut) -> mayEnd.test(zone) && waits.test(zone, droveOut));
+    Runnable setAside = () -> pairs.dropStays(end -> mayEnd.test(end.zone()) && waits.test(end));
     if (hasDoubts()) {
       believe(setAside);
     } else {
       setAside.run();
     }
-    if (pairs.previous == null || !pairs.isInAnyMargin()) {
+    if (pairs.previous == null || !pairs.hasLeftAny()) {
       return;
     }
     long end = pairs.previous.arrival.index();
@@ -199,11 +198,14 @@ final class ReferenceModel {
   }
 
   /// Whether a stay in a zone would go on where the device is, had it known of that stay.
-  private boolean wouldStay(String zone, boolean droveOut) {
-    ReferencePairs.Pair pair = pairs.pair(zone);
+  private boolean wouldStay(ReferenceLateVisits.OpenEnd end) {
+    ReferencePairs.Pair pair = pairs.pair(end.zone());
+    var at = pairs.place;
+    float noise = Math.max(at.noise(), end.noise());
     int stoodMillis = TrackFilter.stoodMillis(track, 0);
-    return pair.keeps(pair.number, pairs.place)
-        && !(droveOut && pairs.borderline.wouldHaveLeft(pair, stoodMillis, second >= heardAt + 60));
+    return pair.keeps(pair.number, new ReferencePairs.Place(at.latE7(), at.lonE7(), noise))
+        && !(end.droveOut()
+            && pairs.borderline.wouldHaveLeft(pair, stoodMillis, second >= heardAt + 60));
   }
 
   /// Ends the waits of late visits, as at the end of a file.
@@ -622,6 +624,9 @@ final class ReferenceModel {
         stayUnlessBudged(place);
         pairs.usualIntervalMillis = TrackFilter.usualIntervalMillis(track, 0);
         pairs.judge(first, place, decidedSeq, presumed ? Alert.PRESUMED : 0);
+        if (!suspects.isEmpty()) {
+          late.readWhatWasLeft(second, undecidedIndex());
+        }
       }
     }
   }

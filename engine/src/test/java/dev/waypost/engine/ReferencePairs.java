@@ -19,7 +19,6 @@ import dev.waypost.model.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -162,26 +161,37 @@ final class ReferencePairs {
     return pairs.stream().filter(pair -> pair.zone(1).id().equals(zone)).findAny().orElseThrow();
   }
 
-  boolean isInAnyMargin() {
-    return pairs.stream().anyMatch(pair -> pair.stay != null && !pair.holds(pair.number, place));
+  /// Whether its place, or the position that gave it, is outside the zone of a stay.
+  private boolean hasLeft(Pair pair) {
+    var sent = new Place(previous.position().latE7(), previous.position().lonE7(), 0);
+    return !pair.holds(pair.number, place) || !pair.holds(pair.number, sent);
   }
 
-  /// Drops the stays that only a margin keeps open, with no alert, if they are to wait. That is
-  /// asked of each zone, and of whether its exit is tentative.
-  void dropFromMargins(BiPredicate<String, Boolean> waits) {
+  boolean hasLeftAny() {
+    return pairs.stream().anyMatch(pair -> pair.stay != null && hasLeft(pair));
+  }
+
+  boolean isWithinAny(Predicate<String> zones) {
+    return pairs.stream()
+        .anyMatch(pair -> pair.stay != null && !hasLeft(pair) && zones.test(pair.id()));
+  }
+
+  /// Drops the stays that are to wait, with no alert.
+  void dropStays(Predicate<ReferenceLateVisits.OpenEnd> waits) {
     for (Pair pair : pairs) {
       if (pair.stay != null
-          && !pair.holds(pair.number, place)
-          && waits.test(pair.id(), borderline.isLeaving(pair))) {
+          && waits.test(
+              new ReferenceLateVisits.OpenEnd(
+                  pair.id(), borderline.isLeaving(pair), place.noise))) {
         pair.stay = null;
       }
     }
   }
 
-  /// Ends the stays in some zones that only a margin keeps open.
+  /// Ends the stays in some zones that it has left, but for a margin or its average.
   void leaveMargins(Predicate<String> zones) {
     for (Pair pair : pairs) {
-      if (pair.stay != null && !pair.holds(pair.number, place) && zones.test(pair.id())) {
+      if (pair.stay != null && hasLeft(pair) && zones.test(pair.id())) {
         long unobserved = previous.unobservedMillis();
         pair.exit(
             pair.number,

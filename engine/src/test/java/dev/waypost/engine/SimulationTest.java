@@ -18,7 +18,6 @@ import dev.waypost.model.LateStretch;
 import dev.waypost.model.Mending;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.SlotRange;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -174,7 +173,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug("what-is-left-of-late-visits-at-an-edge")
   void alsoIfItsReceiverIsVeryNoisy() {
     compareLateVisitsWithTheWholeTrack(1_243);
   }

@@ -267,7 +267,8 @@ public enum Provision {
   /// A device that goes on past its gaps while we are behind holds its positions in a few runs.
   HELD_POSITIONS_ARE_BOUNDED(Rules.V7),
 
-  /// A late visit is listed once, and gets its alerts wherever the pair's order allows.
+  /// Every visit that a late backlog leaves open is ended once its device has left the zone, and
+  /// one that the record already has is not listed again.
   LATE_VISITS_ARE_DECIDED_ONCE(Rules.V7),
 
   /// The log tells an outage from a slow save, and every shard hears of refusals for a limit.

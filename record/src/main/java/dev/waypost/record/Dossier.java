@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +100,8 @@ record Dossier(
 
   /// Whether the engine and the record disagree on which zones the device is in.
   static boolean diverge(List<OpenStay> stays) {
-    return !stays.stream().allMatch(OpenStay.Adjusted.class::isInstance);
+    return stays.stream()
+        .anyMatch(stay -> stay instanceof OpenStay.Added || stay instanceof OpenStay.Hidden);
   }
 
   /// After an entry has brought late positions.
@@ -232,7 +234,13 @@ record Dossier(
         counted.stream()
             .filter(each -> !order.overlaps(earliestOf(each), each.timeMillis()))
             .toList();
-    return withoutMending().with(entry, stays, null, left).withFilter(FilterStates.NONE);
+    Predicate<OpenStay> isErased =
+        stay ->
+            stay instanceof OpenStay.Listed listed
+                && order.overlaps(listed.fromMillis(), listed.toMillis());
+    return withoutMending()
+        .with(entry, stays.stream().filter(isErased.negate()).toList(), null, left)
+        .withFilter(FilterStates.NONE);
   }
 
   private static long earliestOf(Mending mended) {
@@ -381,13 +389,7 @@ record Dossier(
   }
 
   List<Visit> added() {
-    List<Visit> added = new ArrayList<>();
-    for (OpenStay stay : stays) {
-      if (stay instanceof OpenStay.Added(Visit visit)) {
-        added.add(visit);
-      }
-    }
-    return added;
+    return OpenStay.added(stays);
   }
 
   byte[] toBytes() {

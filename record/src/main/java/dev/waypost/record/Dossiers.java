@@ -149,7 +149,7 @@ public final class Dossiers {
       if (!amended.isEmpty()
           || hashes.containsKey(DeviceKey.tableHash(group.array(), group.offset()))
           || needsReview(group)) {
-        put(afterAlerts(stamp, group, amended, corrections));
+        put(afterAlerts(stamp, rules, group, amended, corrections));
       }
       if (recomputedMillis != Long.MIN_VALUE
           && rules.has(Provision.ALERTS_IN_RECOMPUTED_TIME_ARE_REVIEWED)) {
@@ -208,7 +208,11 @@ public final class Dossiers {
   }
 
   private Dossier afterAlerts(
-      long stamp, AlertCursor group, Map<String, List<Amendment>> amended, ByteWriter out) {
+      long stamp,
+      Rules rules,
+      AlertCursor group,
+      Map<String, List<Amendment>> amended,
+      ByteWriter out) {
     Dossier dossier = get(group.operator(), group.device());
     Map<String, OpenStay> stays = dossier.staysByEpisode();
     for (Alert alert : group.alerts()) {
@@ -216,9 +220,12 @@ public final class Dossiers {
       if (alert.type() == Alert.Type.LINGER || alert.type().isNotice()) {
         continue;
       }
+      boolean isListed =
+          rules.has(Provision.LATE_VISITS_ARE_DECIDED_ONCE)
+              && new LoggedTwice(stays, out).take(alert);
       if (alert.type() == Alert.Type.ENTER) {
         adjustStart(alert, amendments, stays);
-      } else {
+      } else if (!isListed) {
         close(alert, amendments, stays.remove(alert.episode()), out);
       }
       if (alert.has(Alert.LATE) && dossier.need() == Dossier.Need.NOTHING) {

@@ -2,6 +2,7 @@ package dev.waypost.record;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.query.Backlogs;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
 import dev.waypost.store.Correction;
@@ -22,6 +23,7 @@ final class Findings {
   static final long ROUNDING_MILLIS = 200;
 
   private final String operator;
+  private final Backlogs backlogs;
   private final Map<String, Correction> closed = new HashMap<>();
   private final Map<String, Visit> engines = new HashMap<>();
   private final Map<String, OpenStay> stays;
@@ -35,7 +37,13 @@ final class Findings {
   /// `versions` are the newest of each visit that has closed, removed ones too.
   Findings(Present present, List<Correction> versions) {
     operator = present.dossier().operator();
+    backlogs = present.backlogs();
     stays = present.dossier().staysByEpisode();
+    stays
+        .values()
+        .removeIf(
+            stay ->
+                stay instanceof OpenStay.Listed old && !backlogs.isUnfinishedAt(old.fromMillis()));
     versions.forEach(version -> closed.put(version.visit().episode(), version));
     OpenVisits.of(present.status()).stream()
         .filter(open -> !(stays.get(open.episode()) instanceof OpenStay.Hidden))
@@ -122,6 +130,14 @@ final class Findings {
       stays.put(visit.episode(), new OpenStay.Added(visit));
     } else {
       corrections.add(Correction.first(Kind.STANDS, operator, visit));
+      noteListed(visit.episode(), visit);
+    }
+  }
+
+  private void noteListed(String episode, Visit visit) {
+    long fromMillis = visit.enteredAtMillis();
+    if (backlogs.isUnfinishedAt(fromMillis)) {
+      stays.put(episode, new OpenStay.Listed(episode, visit.zone(), fromMillis, visit.endMillis()));
     }
   }
 
@@ -144,15 +160,18 @@ final class Findings {
   /// Publishes the next version of a visit, which is its first if it was open.
   private void close(Kind kind, Visit theirs, Visit ours) {
     String episode = theirs.episode();
-    if (theirs.exitedAtMillis() != null) {
-      corrections.add(requireNonNull(closed.get(episode)).next(kind, ours));
-      return;
-    }
-    corrections.add(Correction.first(kind, operator, ours));
-    if (engines.containsKey(episode)) {
-      stays.put(episode, new OpenStay.Hidden(episode));
-    } else {
+    corrections.add(
+        theirs.exitedAtMillis() != null
+            ? requireNonNull(closed.get(episode)).next(kind, ours)
+            : Correction.first(kind, operator, ours));
+    OpenStay stay = stays.get(episode);
+    if (stay instanceof OpenStay.Added || stay instanceof OpenStay.Listed) {
       stays.remove(episode);
+      if (kind == Kind.STANDS) {
+        noteListed(episode, ours);
+      }
+    } else if (theirs.exitedAtMillis() == null) {
+      stays.put(episode, new OpenStay.Hidden(episode));
     }
   }
 
@@ -168,7 +187,7 @@ final class Findings {
     }
   }
 
-  private static Visit ended(Visit visit) {
+  static Visit ended(Visit visit) {
     return visit.exitedAtMillis() != null
         ? visit
         : with(visit, visit.lastInsideAtMillis(), visit.flags());

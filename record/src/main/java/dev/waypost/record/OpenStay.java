@@ -3,6 +3,9 @@ package dev.waypost.record;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.store.Visit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 
 /// How the record differs from the engine about a stay that has not ended. Late positions never
 /// change the engine, so the difference is kept until the stay ends.
@@ -44,6 +47,26 @@ sealed interface OpenStay {
     }
   }
 
+  /// A visit that has ended in the record, and that the engine may yet log as late. See
+  /// [LoggedTwice]. Rules before version 7 have none.
+  record Listed(String episode, String zone, long fromMillis, long toMillis) implements OpenStay {
+    boolean overlaps(Visit visit) {
+      return visit.zone().equals(zone)
+          && visit.enteredAtMillis() <= toMillis
+          && fromMillis <= visit.endMillis();
+    }
+  }
+
+  static List<Visit> added(Collection<OpenStay> stays) {
+    List<Visit> added = new ArrayList<>();
+    for (OpenStay stay : stays) {
+      if (stay instanceof Added(Visit visit)) {
+        added.add(visit);
+      }
+    }
+    return added;
+  }
+
   default void writeTo(ByteWriter out) {
     switch (this) {
       case Adjusted stay ->
@@ -53,6 +76,12 @@ sealed interface OpenStay {
               .signed(stay.unobservedShiftMillis);
       case Hidden stay -> out.u8(1).text(stay.episode);
       case Added stay -> stay.visit.writeTo(out.u8(2));
+      case Listed stay ->
+          out.u8(3)
+              .text(stay.episode)
+              .text(stay.zone)
+              .signed(stay.fromMillis)
+              .signed(stay.toMillis);
     }
   }
 
@@ -60,6 +89,7 @@ sealed interface OpenStay {
     return switch (in.u8()) {
       case 0 -> new Adjusted(in.text(), in.signed(), in.signed());
       case 1 -> new Hidden(in.text());
+      case 3 -> new Listed(in.text(), in.text(), in.signed(), in.signed());
       default -> new Added(Visit.readFrom(device, in));
     };
   }

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.query.Backlogs;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.model.FilterState;
@@ -14,6 +15,7 @@ record Present(
     Dossier dossier,
     @Nullable DeviceStatus status,
     @Nullable FilterState filter,
+    Backlogs backlogs,
     long stamp,
     long nowMillis,
     long catalogVersion,
@@ -27,7 +29,16 @@ record Present(
   Present overruling(ClockDoubts.Doubt mistake) {
     Dossier wider = dossier.spanning(mistake.fromMillis(), mistake.toMillis());
     return new Present(
-        wider, status, filter, stamp, nowMillis, catalogVersion, null, hasRetention, isEnd);
+        wider,
+        status,
+        filter,
+        backlogs,
+        stamp,
+        nowMillis,
+        catalogVersion,
+        null,
+        hasRetention,
+        isEnd);
   }
 
   /// That of a track which goes on to the present.

@@ -28,6 +28,7 @@ public final class Publishing {
   private final Proposals proposals;
   private final long lateMillis;
   private final List<Proposal> unsettled = new ArrayList<>();
+  private final List<Proposal> postponed = new ArrayList<>();
   private final Set<String> outdated = new HashSet<>();
   private Omissions omissions;
   private volatile int nextSlot;
@@ -43,7 +44,7 @@ public final class Publishing {
     nextSlot = slots.from();
   }
 
-  /// The claim to log next, or null once all are published or [#outdated].
+  /// The claim to log next, or null once all are published, [#outdated] or postponed.
   public Claims.@Nullable Claim nextClaim(long token) throws IOException {
     int slot = proposals.nextSlot(nextSlot);
     for (;
@@ -94,6 +95,10 @@ public final class Publishing {
       omissions = omissions.plus(proposal.omissions());
       return null;
     }
+    if (findings.differences().stream().anyMatch(each -> isAwaited(each, present))) {
+      postponed.add(proposal);
+      return null;
+    }
     if (tries.merge(truth.device(), 1, Integer::sum) > MOST_TRIES) {
       throw new IOException("the visits of device '" + truth.device() + "' keep changing");
     }
@@ -104,6 +109,20 @@ public final class Publishing {
       dossier = dossier.inDoubtAt(dossier.stamp(), truth.stretches().getLast().lastMillis());
     }
     return ReviewVerdict.of(dossier, findings.corrections());
+  }
+
+  /// Whether the engine is about to log a visit that would be added.
+  private static boolean isAwaited(Difference difference, Present present) {
+    return difference.change() == Difference.Change.ADDED
+        && present.backlogs().isUnreadAt(difference.visit().enteredAtMillis());
+  }
+
+  /// Takes up the devices again whose late backlog the engine had yet to read, and returns whether
+  /// there are any. Their next claim should wait a little.
+  public boolean resumePostponed() {
+    boolean hasAny = unsettled.addAll(postponed);
+    postponed.clear();
+    return hasAny;
   }
 
   private boolean lacksLatePositions(TrueVisits truth) throws IOException {

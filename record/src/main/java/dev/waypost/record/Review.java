@@ -51,7 +51,7 @@ final class Review {
 
   static final int MOST_VISITS = 50_000;
 
-  /// So long after its last position, the engine has read a backlog that is not whole.
+  /// For so long, the engine may hold late positions before it knows their gap.
   private static final long UNREAD_MILLIS = Limits.OUTAGE_WAIT_MILLIS + 10 * Limits.SECOND;
 
   private final Archive archive;
@@ -376,7 +376,8 @@ final class Review {
       boolean agree = (Splice.at(theirs, settled) == null) == (Splice.at(ours, settled) == null);
       long first = Math.max(agree ? settled : after, earliest);
       long last = track.endsAtFault() ? Splice.clearOfFault(theirs, ours, until) : until;
-      Splice splice = Splice.of(theirs, ours, earliest, first, last);
+      Splice splice =
+          Splice.of(theirs, ours, earliest, first, staysAtGate(zone, ours) ? Splice.PRESENT : last);
       if ((canGoBack && splice.afterMillis() > after)
           || (canGoOn && splice.untilMillis() < until)) {
         return null;
@@ -495,11 +496,23 @@ final class Review {
     if (!present.awaitsBacklog()) {
       return List.of();
     }
-    LongPredicate isUnread = track.inGapsFilledSince(present.nowMillis() - UNREAD_MILLIS);
+    LongPredicate isUnread =
+        track
+            .inGapsFilledSince(present.nowMillis() - UNREAD_MILLIS)
+            .or(present.backlogs()::isUnreadAt);
     return found.stream()
         .filter(visit -> visit.exitedAtMillis() != null && isUnread.test(visit.enteredAtMillis()))
         .filter(visit -> Merge.isNew(visit, published))
         .toList();
+  }
+
+  /// Whether the engine too has a late visit that ends in a zone's margin, with the device still
+  /// there. The run may be unable to tell for hours whether it has left, and lists it as open.
+  private boolean staysAtGate(String zone, List<Visit> ours) {
+    return window.isToPresent()
+        && present.backlogs().openZones().contains(zone)
+        && !ours.isEmpty()
+        && ours.getLast().exitedAtMillis() == null;
   }
 
   /// Whether the stretch goes on beyond the window.

@@ -311,6 +311,7 @@ public final class Reviewer {
         host.dossiers().get(device.operator, device.device),
         now.engine.device(device.operator, device.device).orElse(null),
         now.engine.filter(device.operator, device.device).orElse(null),
+        now.engine.backlogs(device.operator, device.device),
         now.stamp,
         host.archive().history().clock().millis(now.stamp),
         now.catalogVersion,

@@ -74,6 +74,9 @@ final class Jobs {
     var publishing = new Publishing(judged);
     while (publishing.nextClaim(0) != null) {
       offer(shard, claim(shard, publishing));
+      if (publishing.resumePostponed()) {
+        shard.passUntil(shard.nowMillis() + 2_000);
+      }
     }
     return publishing;
   }

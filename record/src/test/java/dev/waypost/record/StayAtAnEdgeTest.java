@@ -8,11 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,22 +33,33 @@ class StayAtAnEdgeTest extends WithVan {
             .toList();
     van.drive(without(rows.subList(0, 40), 15, 30));
     shard.send(rows.subList(15, 30));
+    shard.passUntil(minute(40));
+    assertThat(van.visits()).as("within a minute").hasSize(1);
     van.drive(rows.subList(40, 150));
     assertThat(shard.alerts()).isEmpty();
     return rows.subList(150, 160);
   }
 
-  @Test
-  void itsVisitIsListedWhileItStands() throws IOException {
-    standOutsideAndThenGoTo(1, 0);
+  /// At 4 or 5 m no engine can tell whether it has left.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5})
+  void itsVisitIsListedWhileItStands(int outside) throws IOException {
+    standOutsideAndThenGoTo(outside, 0);
     assertThat(van.visits()).containsExactly("20 to now");
   }
 
-  @Test
-  @KnownBug("what-is-left-of-late-visits-at-an-edge")
-  void alsoIfItStandsTooFarOutToTellWhetherItHasLeft() throws IOException {
-    standOutsideAndThenGoTo(5, 0);
-    assertThat(van.visits()).hasSize(1);
+  /// No review has time to come between the alerts and the list.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void itIsListedOnceAtTheMomentOfItsAlerts(int meters) throws IOException {
+    List<Position> rest = standOutsideAndThenGoTo(1, meters);
+    shard.reviewing = false;
+    van.drive(rest);
+    assertThat(shard.alerts()).isNotEmpty();
+    assertThat(shard.visits())
+        .filteredOn(visit -> visit.endMillis() >= minute(meters == 0 ? 150 : 0))
+        .hasSize(1);
+    shard.checkFeed();
   }
 
   @ParameterizedTest

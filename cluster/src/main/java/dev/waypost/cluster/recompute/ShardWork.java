@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class ShardWork implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardWork.class);
   private static final long SLICE_MILLIS = 50;
+  private static final long POSTPONED_MILLIS = 2_000;
   private static final int MOST_ROUNDS = 100;
 
   /// A shard that lacks a job's zones for longer was restored from before them.
@@ -228,6 +229,10 @@ final class ShardWork implements AutoCloseable {
           .map(shard::log)
           .toList()
           .forEach(Peers::await);
+      return;
+    }
+    if (round.resumePostponed()) {
+      resumesMillis = steadyMillis.getAsLong() + POSTPONED_MILLIS;
       return;
     }
     Omissions all = omissions.plus(round.omissions());

@@ -28,13 +28,20 @@ public final class Outskirts {
   }
 
   /// @param droveOut whether the stay has a tentative exit, which parking well outside bears out
-  public boolean keepStay(Device device, int zone, boolean droveOut) {
+  /// @param marginMeters the least margin, for noise that the device has not seen
+  public boolean keepStay(Device device, int zone, boolean droveOut, float marginMeters) {
     int revision = device.pinnedOr(zone, world.revisions.governing(zone, device.view(view)));
     place.setExact(device.placeLatE7(), device.placeLonE7());
     place.noiseMeters = device.marginMeters();
     return world.jobs.appliesTo(device, revision)
-        && margins.keeps(revision, place.latE7, place.lonE7, place.noiseMeters)
+        && margins.keeps(
+            revision, place.latE7, place.lonE7, Math.max(marginMeters, place.noiseMeters))
         && !(droveOut && hasParkedOutside(device, revision));
+  }
+
+  /// Whether a device's last believed position lies outside a shape, wherever its average does.
+  public boolean isOutside(Device device, int revision) {
+    return !depths.holds(revision, device.latE7(), device.lonE7());
   }
 
   private boolean hasParkedOutside(Device device, int revision) {

@@ -17,6 +17,7 @@ import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class Tracker {
 
   private final World world;
   private final Judge judge;
+  private final Consumer<Device> amidSuspects;
   private final TrackFilter filter;
   private final Undecided window = new Undecided();
   private final Place place = new Place();
@@ -56,6 +58,12 @@ public final class Tracker {
   private Fix[] suspects = Stream.generate(Fix::new).limit(Undecided.CAPACITY).toArray(Fix[]::new);
 
   public Tracker(World world, Judge judge) {
+    this(world, judge, _ -> {});
+  }
+
+  /// @param amidSuspects is given a device with open ends, after a suspect that more follow
+  public Tracker(World world, Judge judge, Consumer<Device> amidSuspects) {
+    this.amidSuspects = amidSuspects;
     this.world = world;
     this.judge = judge;
     filter = new TrackFilter(world::has);
@@ -495,7 +503,20 @@ public final class Tracker {
       if (note(verdict, device, suspects[first], place) == Verdict.BELIEVE) {
         judge.believe(device, suspects[first], place, newestSeq, flags);
         count = last ? count : screenRepeats(device, first, count);
+        pauseBefore(device, first + 1, count);
       }
+    }
+  }
+
+  /// A late visit may end with one suspect, and the next go back into its zone.
+  private void pauseBefore(Device device, int next, int count) {
+    if (next < count
+        && device.has(Device.WATCHED)
+        && device.hasOpenEnds()
+        && world.has(Provision.LATE_VISITS_ARE_DECIDED_ONCE)) {
+      device.addSuspect(suspects[next]);
+      amidSuspects.accept(device);
+      device.dropSuspects();
     }
   }
 

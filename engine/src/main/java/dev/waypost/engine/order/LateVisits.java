@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.clock.Timeline;
 import dev.waypost.engine.episode.Transitions;
-import dev.waypost.engine.judge.Borderline;
 import dev.waypost.engine.judge.Judge;
 import dev.waypost.engine.judge.Outskirts;
 import dev.waypost.engine.judge.Tracker;
@@ -39,7 +38,6 @@ import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +66,7 @@ public final class LateVisits implements Timeline.OutageListener {
   private final OpenEnds openEnds;
 
   public final SmallGaps smallGaps;
+  private boolean readsOnCredit;
 
   public LateVisits(World world, Transitions transitions, Timers timers) {
     this.world = world;
@@ -292,19 +291,9 @@ public final class LateVisits implements Timeline.OutageListener {
     return deadline;
   }
 
-  /// Whether any of its backlogs has [OpenEnds].
-  public static boolean hasOpenEnds(Device device) {
-    for (Outage outage : device.activeOutages()) {
-      if (!outage.openEnds.isEmpty()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /// When a silence may end the wait for them, if that is after `now`.
   public static long quietAt(Device device, long now) {
-    return hasOpenEnds(device) && Outskirts.quietAt(device) > now
+    return device.hasOpenEnds() && Outskirts.quietAt(device) > now
         ? Outskirts.quietAt(device)
         : Limits.NEVER;
   }
@@ -343,7 +332,7 @@ public final class LateVisits implements Timeline.OutageListener {
   /// Logs the [OpenEnds] that a held position has just ended, since the next may go back into their
   /// zones.
   void logWhatWasLeft(Device device) {
-    if (!device.has(Device.WATCHED) || !hasOpenEnds(device)) {
+    if (!device.has(Device.WATCHED) || !device.hasOpenEnds()) {
       return;
     }
     for (Outage outage : List.copyOf(device.activeOutages())) {
@@ -352,6 +341,17 @@ public final class LateVisits implements Timeline.OutageListener {
         readAfresh(device, outage, device.now());
         device.outages().refresh();
       }
+    }
+  }
+
+  /// The same between two suspects that are believed together. No ruling can be taken up again, so
+  /// the backlog, which has been read before, is read whole and paid for afterwards.
+  public void logWhatASuspectLeft(Device device) {
+    readsOnCredit = true;
+    try {
+      logWhatWasLeft(device);
+    } finally {
+      readsOnCredit = false;
     }
   }
 
@@ -476,7 +476,7 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   private boolean isSpent(Device device) {
-    return world.meter.isSpent(device.operator());
+    return !readsOnCredit && world.meter.isSpent(device.operator());
   }
 
   private void takeUp(Device device, Outage outage, Reading reading) {
@@ -593,7 +593,8 @@ public final class LateVisits implements Timeline.OutageListener {
     }
     timeline.endLeap(twin, null);
     Mark end = twin.lastMark();
-    while (followed < outage.following.size() && hasSuspectBy(end)) {
+    while (followed < outage.following.size()
+        && (hasSuspectBy(end) || openEnds.lacksAnEnd(device, outage))) {
       follow(device, outage, reading, followed++);
     }
     timeline.endLeap(twin, null);
@@ -615,9 +616,7 @@ public final class LateVisits implements Timeline.OutageListener {
     } else {
       openEnds.setAside(device, outage, isShown);
     }
-    if (twin.has(Device.IN_MARGIN)) {
-      leaveMargins(device, outage, isShown);
-    }
+    openEnds.endTheRest(device, outage, isShown);
     harvest(device, outage);
     if (reading.whole
         && !outage.awaitsDevice()
@@ -640,31 +639,6 @@ public final class LateVisits implements Timeline.OutageListener {
       Episodes later = requireNonNull(twin.episodes());
       return openings.containsKey(zone) && openings.get(zone) == later.openingSeq(later.find(zone));
     };
-  }
-
-  /// Ends the twin's visits that only a margin keeps open, unless the device itself has entered
-  /// since or may be entering. It knew nothing of them, so it will log no exit. A visit whose enter
-  /// is only presumed is left alone, since no position would show either of its ends.
-  private void leaveMargins(Device device, Outage outage, IntPredicate isShown) {
-    if (Borderline.mayEnterBy(device, twin.believedMark())) {
-      outage.defer(twin.believedMark());
-      return;
-    }
-    Episodes open = twin.episodesToChange();
-    Episodes own = device.episodes();
-    for (int revision :
-        Arrays.stream(open.inMargin(), 0, open.inMarginCount()).sorted().toArray()) {
-      int zone = world.revisions.zone(revision);
-      if (isShown.test(zone)
-          && (own == null || own.find(zone) == Episodes.NONE)
-          && !Harvest.hasVisitedSince(world, device, outage, zone)) {
-        asideTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
-        open.removeInMargin(revision);
-        asideTransitions.exit(twin, open, open.find(zone), revision, 0);
-      }
-    }
-    asideTransitions.end();
-    twin.episodesChanged();
   }
 
   private boolean hasSuspectBy(Mark mark) {

@@ -72,7 +72,7 @@ public final class Pipeline {
     transitions = new Transitions(world);
     lateVisits = new LateVisits(world, transitions, timers);
     judge = new Judge(world, transitions);
-    tracker = new Tracker(world, judge);
+    tracker = new Tracker(world, judge, lateVisits::logWhatASuspectLeft);
     Timeline timeline = new Timeline(world, tracker, lateVisits);
     sequencer = new Sequencer(world, timeline, lateVisits);
     inquiries = new Inquiries(world);

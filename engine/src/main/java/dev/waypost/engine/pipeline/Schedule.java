@@ -2,7 +2,6 @@ package dev.waypost.engine.pipeline;
 
 import static dev.waypost.engine.tick.Limits.NEVER;
 
-import dev.waypost.engine.order.LateVisits;
 import dev.waypost.engine.silence.JobSweep;
 import dev.waypost.engine.silence.Sweep;
 import dev.waypost.engine.state.Device;
@@ -238,8 +237,7 @@ public final class Schedule {
   /// Ends every wait, as if no more positions will come.
   public void finish() {
     for (int index = 0; index < table.size(); index++) {
-      if (device.moveTo(index).has(Device.WAITING | Device.BUSY)
-          || LateVisits.hasOpenEnds(device)) {
+      if (device.moveTo(index).has(Device.WAITING | Device.BUSY) || device.hasOpenEnds()) {
         guarded(pipeline.waits::endAll);
         world.meter.charge(device, 0);
       }

@@ -60,6 +60,11 @@ public interface EngineQuestions {
     return false;
   }
 
+  /// The engine of releases before 0.4.0 does not tell.
+  default Backlogs backlogs(String operator, String name) {
+    return Backlogs.NONE;
+  }
+
   /// Where a device was last believed to be.
   Optional<DevicePlace> place(String operator, String name);
 

@@ -194,6 +194,11 @@ public final class Queries implements EngineQuestions {
     return find(operator, name) && Retraces.withStraggler(device) != null;
   }
 
+  @Override
+  public Backlogs backlogs(String operator, String name) {
+    return find(operator, name) ? Backlogs.of(world, device) : Backlogs.NONE;
+  }
+
   private boolean find(String operator, String name) {
     byte[] key = DeviceKey.of(operator, name);
     return pipeline.table.find(key, device);

@@ -5,6 +5,7 @@ import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.engine.track.TrackFilter;
 import dev.waypost.model.ByteReader;
+import dev.waypost.model.ByteWriter;
 import dev.waypost.model.FilterState;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,26 @@ public final class Outage {
   ///
   /// @param zone negative once a compaction has dropped it
   /// @param droveOut whether its exit is tentative
-  public record OpenEnd(int zone, boolean droveOut) {}
+  /// @param marginMeters what the backlog's noise asks for. It is 0 under rules before version 7
+  public record OpenEnd(int zone, boolean droveOut, float marginMeters) {
+    OpenEnd in(int otherZone) {
+      return new OpenEnd(otherZone, droveOut, marginMeters);
+    }
+
+    /// The second flag is never set under rules before version 7.
+    void writeTo(ByteWriter out) {
+      out.signed(zone).u8((droveOut ? 1 : 0) | (marginMeters > 0 ? 2 : 0));
+      if (marginMeters > 0) {
+        out.i32(Float.floatToRawIntBits(marginMeters));
+      }
+    }
+
+    static OpenEnd readFrom(ByteReader in) {
+      int zone = (int) in.signed();
+      int flags = in.u8();
+      return new OpenEnd(zone, (flags & 1) != 0, flags < 2 ? 0 : Float.intBitsToFloat(in.i32()));
+    }
+  }
 
   // Flags as they are saved. Rules before version 6 set only the first.
   private static final int SEEMED_WHOLE = 1;
@@ -190,7 +210,7 @@ public final class Outage {
             | (openEnds.isEmpty() ? 0 : HAS_OPEN_ENDS)
             | (hasWaitedOut ? WAITED_OUT : 0));
     if (!openEnds.isEmpty()) {
-      out.each(openEnds, end -> out.bytes.signed(end.zone).bool(end.droveOut));
+      out.each(openEnds, end -> end.writeTo(out.bytes));
     }
     out.optional(deferred, mark -> mark.writeTo(out.bytes));
     out.each(following, fix -> fix.writeAfter(next, out.bytes));
@@ -216,7 +236,7 @@ public final class Outage {
     outage.seemedWhole = (flags & SEEMED_WHOLE) != 0;
     outage.hasWaitedOut = (flags & WAITED_OUT) != 0;
     if ((flags & HAS_OPEN_ENDS) != 0) {
-      in.each(() -> outage.openEnds.add(new OpenEnd((int) bytes.signed(), bytes.bool())));
+      in.each(() -> outage.openEnds.add(OpenEnd.readFrom(bytes)));
     }
     outage.deferred = in.optional(() -> Mark.readFrom(bytes));
     in.each(() -> outage.following.add(Fix.readAfter(next, bytes)));

@@ -331,10 +331,7 @@ public final class Outages {
     active.forEach(rest);
     for (Outage outage : active) {
       outage.openEnds.replaceAll(
-          end ->
-              end.zone() < 0
-                  ? end
-                  : new Outage.OpenEnd(zones.applyAsInt(end.zone()), end.droveOut()));
+          end -> end.zone() < 0 ? end : end.in(zones.applyAsInt(end.zone())));
       if (outage.inquiry != null) {
         outage.inquiry.answers.renumber(zones, spill);
       }

@@ -1,5 +1,6 @@
 package dev.waypost.engine.slice;
 
+import dev.waypost.engine.query.Backlogs;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceScan;
 import dev.waypost.engine.query.DeviceStatus;
@@ -73,6 +74,11 @@ final class SlicedQueries implements EngineQuestions {
   @Override
   public boolean isMending(String operator, String name) {
     return of(operator, name).isMending(operator, name);
+  }
+
+  @Override
+  public Backlogs backlogs(String operator, String name) {
+    return of(operator, name).backlogs(operator, name);
   }
 
   @Override

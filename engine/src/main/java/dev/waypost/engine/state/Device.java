@@ -607,6 +607,16 @@ public final class Device extends DeviceRow {
     return hasLiveOutages() ? outages().active : List.of();
   }
 
+  /// Whether a visit in any of its backlogs waits for it to leave a margin.
+  public boolean hasOpenEnds() {
+    for (Outage outage : activeOutages()) {
+      if (!outage.openEnds.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public Outages outages() {
     return requireNonNull(extras(OUTAGES).outages);
   }
