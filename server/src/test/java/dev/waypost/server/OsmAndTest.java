@@ -218,6 +218,22 @@ class OsmAndTest {
     assertThat(nodes.shards.saved()).hasSize(3).allMatch(row -> row.operator().equals(operator));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026-03-01T08:00:00",
+        "2026-03-01%2008:00:00",
+        "2026-03-01T09:00:00+0100",
+        "2026-03-01T08:00Z",
+        "20260301T080000Z",
+        "2026/03/01%2008:00:00",
+        "1772352000.0"
+      })
+  void aTimeWithADayDatesItsFix(String time) throws Exception {
+    assertThat(post("?id=van&lat=52&lon=21&time=" + time, "").body()).contains("\"saved\":1");
+    assertThat(nodes.shards.saved().getFirst().timeMillis()).isEqualTo(1_772_352_000_000L);
+  }
+
   @Test
   void ownTracksIsRefusedSoThatAnIphoneKeepsItsFix() throws Exception {
     nodes.shards.limited = _ -> true;

@@ -141,6 +141,8 @@ final class FlatObjects {
     FieldNames.Match<PositionField> match = member.match();
     if (match != null && first != 'n') {
       row.set(match.field(), match.rank(), value);
+    } else if (match != null) {
+      row.setEmpty(match.field(), match.rank());
     }
     return afterSpaces(after);
   }

@@ -551,6 +551,8 @@ final class JsonRows implements PositionRows {
             match.field() == PositionField.DEVICE
                 && !view.isEmpty()
                 && plainNames.find(name) != null;
+      } else if (match != null) {
+        row.setEmpty(match.field(), match.rank());
       }
       foreign.take(name, json);
     }

@@ -61,6 +61,7 @@ public final class PositionBuilder {
   private final int[] starts = new int[FIELDS];
   private final int[] ends = new int[FIELDS];
   private final int[] ranks = new int[FIELDS];
+  private final int[] emptyRanks = new int[FIELDS];
 
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
@@ -101,6 +102,7 @@ public final class PositionBuilder {
     portIsRefused = false;
     lastResort = null;
     Arrays.fill(ranks, UNSET);
+    Arrays.fill(emptyRanks, UNSET);
   }
 
   /// Null or blank text leaves the field as it is.
@@ -147,7 +149,10 @@ public final class PositionBuilder {
       text.wrap(text.array(), start, end);
     }
     int length = text.length();
-    if (length == 0 || rank > ranks[i]) {
+    if (length == 0) {
+      setEmpty(field, rank);
+    }
+    if (length == 0 || rank > Math.min(ranks[i], emptyRanks[i])) {
       return;
     }
     if (field == PositionField.DEVICE
@@ -164,6 +169,16 @@ public final class PositionBuilder {
     used += length;
     ends[i] = used;
     ranks[i] = rank;
+  }
+
+  /// A row that has its coordinates under a name, and leaves them empty, has no fix. Its `x` and
+  /// `y` are then something else, such as an accelerometer's.
+  void setEmpty(PositionField field, int rank) {
+    if (field == PositionField.LAT || field == PositionField.LON) {
+      int i = field.ordinal();
+      emptyRanks[i] = Math.min(emptyRanks[i], rank);
+      ranks[i] = ranks[i] > rank ? UNSET : ranks[i];
+    }
   }
 
   private static boolean holdsControl(char[] text, int from, int to) {
@@ -275,7 +290,8 @@ public final class PositionBuilder {
     if (loggedMillis != ABSENT) {
       out.markLogged(loggedMillis, 0, rules, hindrance);
     }
-    untimedRows += timeMillis == ABSENT && !hasValue(PositionField.RECEIVED_AT) ? 1 : 0;
+    untimedRows +=
+        timeMillis == ABSENT && !(replaying && hasValue(PositionField.RECEIVED_AT)) ? 1 : 0;
   }
 
   /// Release 0.3.0 exported a `cluster_time` and no rules.

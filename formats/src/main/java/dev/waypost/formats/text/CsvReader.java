@@ -18,6 +18,10 @@ public final class CsvReader {
 
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_LINES_ABOVE_HEADER = 30;
+
+  /// With fewer, a line above the header is a title and its date.
+  private static final int FEWEST_CELLS_OF_A_ROW = 3;
+
   private static final int MAX_HEADER_CHARS = 1 << 16;
   private static final int MAX_LATER_HEADER_CHARS = 4096;
   private static final int MAX_FIELDS = 4096;
@@ -51,6 +55,7 @@ public final class CsvReader {
   /// Failing that, [#header] is the line that looks most like one, for the caller's message.
   public boolean findHeader() throws IOException {
     List<String> widest = List.of();
+    List<Passed> passed = new ArrayList<>();
     for (int tried = 0; tried < MAX_LINES_ABOVE_HEADER; tried++) {
       if (text.skipBlanks() == TextInput.END) {
         break;
@@ -61,7 +66,11 @@ public final class CsvReader {
           delimiter = candidate;
           header = tryLine();
           if (rule.isHeader(mayHoldDelimiters && header.size() > 1 ? header : undividedNames())) {
+            requireNoRowAmong(passed);
             return true;
+          }
+          if (mayHoldDelimiters && filled(header) >= FEWEST_CELLS_OF_A_ROW) {
+            passed.add(new Passed(line(), candidate, header));
           }
           widest = header.size() > widest.size() ? header : widest;
         }
@@ -70,6 +79,22 @@ public final class CsvReader {
     }
     header = widest;
     return false;
+  }
+
+  private record Passed(long line, char delimiter, List<String> values) {}
+
+  /// A log that was rotated or cut begins with rows, whose columns need not be this header's.
+  private void requireNoRowAmong(List<Passed> titles) {
+    for (Passed title : titles) {
+      if (title.delimiter == delimiter
+          && 2 * filled(title.values) > header.size()
+          && !title.values.getFirst().startsWith("#")
+          && rule.givesPlace(title.values, header)) {
+        throw new FormatException(
+            "line %d looks like a row, but the first header is on line %d: put a header above it"
+                .formatted(title.line, line()));
+      }
+    }
   }
 
   private List<String> undividedNames() throws IOException {

@@ -435,4 +435,38 @@ class PositionReaderTest {
         .isEqualTo(rows);
     assertThat(bytes.toString(UTF_8)).contains(",'=1+1,").doesNotContain(",=");
   }
+
+  @Test
+  void rowsAboveTheFirstHeaderAreNoTitles() {
+    assertThatThrownBy(() -> positions("żuk 7,0,2027-01-05T11:59:55Z,52.2,-21.5\n" + CSV))
+        .hasMessageContaining("line 1 looks like a row, but the first header is on line 2");
+    assertThat(positions("Fleet 7,,,2027-01-05,\n" + CSV).rows()).isEqualTo(TRIP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"lat\":null,\"lon\":null,\"x\":0.02,\"y\":0.01",
+        "\"x\":0.02,\"y\":0.01,\"Latitude\":\"\",\"Longitude\":\"\"",
+        "\"x\":0.02,\"y\":0.01,\"lat\":null,\"lon\":null,\"more\":{}"
+      })
+  void coordinatesThatAreLeftEmptyAreNotTakenFromOtherMembers(String members) {
+    String row = "{\"device\":\"van\",\"seq\":2," + members + "}\n";
+    Inputs.Positions read = positions(ONE + "\n" + row + row + TWO);
+
+    assertThat(read.rows()).isEqualTo(TRIP);
+    assertThat(read.refusedLines()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void onlyAReplayDatesARowByItsReceivedAt() throws IOException {
+    byte[] file =
+        "device,seq,server_time,lat,lon\nvan,1,2027-01-05T12:00:00Z,52,21".getBytes(UTF_8);
+    for (boolean isReplay : new boolean[] {true, false}) {
+      try (var reader = PositionReader.open(file, PositionOptions.DEFAULT, _ -> {})) {
+        (isReplay ? reader.forReplay() : reader).fill(new PositionWriter(), Integer.MAX_VALUE);
+        assertThat(reader.untimedRows()).isEqualTo(isReplay ? 0 : 1);
+      }
+    }
+  }
 }

@@ -46,9 +46,10 @@ final class OsmAndQuery {
 
   private static final Pattern MILLIS = Pattern.compile("\\d{13}");
 
-  /// As GPSLogger writes a `time`. Other senders' may be a time of day, or the time since a start.
+  /// A `time` with a day in it. Other senders' may be a time of day, or the time since a start.
   private static final Pattern DATED =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\dT[\\d:.]{8,}(Z|[-+ ]\\d\\d:\\d\\d)|1\\d{9}(\\d{3})?");
+      Pattern.compile(
+          "1\\d{9}(\\d{3})?([.,]\\d+)?|20\\d{6}[T ]?\\d{4}.*|.*(\\d{4}[-/.]\\w+[-/.]\\d|[-/. ]\\d{4}[T, ]).*\\d:\\d\\d.*");
 
   private final Map<String, String> parameters = new HashMap<>();
   private final @Nullable String userAgent;
