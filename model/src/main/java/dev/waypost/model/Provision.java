@@ -8,9 +8,6 @@ public enum Provision {
 
   // The zone catalog, its compaction, and repairs.
 
-  /// A Kafka sink may name its compression, which earlier releases would drop from its row.
-  SINKS_CHOOSE_COMPRESSION(Rules.V6),
-
   /// A compaction also renumbers what is remembered of retired devices.
   RETIRED_ARE_RENUMBERED(Rules.V5),
 

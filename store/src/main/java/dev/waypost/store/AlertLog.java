@@ -436,8 +436,7 @@ public final class AlertLog {
                 records -> {
                   for (String operator : records.alertedOperators()) {
                     if (!settled.contains(operator)) {
-                      newest.put(
-                          operator, records.record(records.list(operator, null).getLast()).stamp());
+                      newest.put(operator, newestOf(operator, records));
                     }
                   }
                   return true;
@@ -448,6 +447,30 @@ public final class AlertLog {
       }
     }
     return newest;
+  }
+
+  /// The stamp of the newest alert that a retention would take from readers of all operators, or 0.
+  /// They cannot read spools.
+  public long newestDroppedOrSpooledBy(Retention retention) throws IOException {
+    long[] newest = {0};
+    for (Segment<AlertHead> segment : series.view().segments().reversed()) {
+      if (newest[0] == 0 && retention.changes(segment.id()) && segment.id().keeps(null)) {
+        var _ =
+            readExpiring(
+                segment,
+                records -> {
+                  for (String operator : records.alertedOperators()) {
+                    newest[0] = Math.max(newest[0], newestOf(operator, records));
+                  }
+                  return true;
+                });
+      }
+    }
+    return newest[0];
+  }
+
+  private static long newestOf(String operator, AlertRecords records) throws IOException {
+    return records.record(records.list(operator, null).getLast()).stamp();
   }
 
   /// Returns false for a damaged object. No replica can repair it, so it expires unread.

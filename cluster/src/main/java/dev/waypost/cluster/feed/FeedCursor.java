@@ -151,6 +151,22 @@ public final class FeedCursor {
     return acceptsLossAt(place) && (begunStamp == 0 || droppedStamp <= begunStamp);
   }
 
+  /// A stamp by which its reader knows that alerts have been dropped, or 0.
+  public long begunStamp() {
+    return begunStamp;
+  }
+
+  /// This cursor for a reader who goes without what had been dropped when the feed ended at `end`.
+  public FeedCursor knowingOfLossesBy(FeedCursor end) {
+    long stamp = Arrays.stream(end.places.all).mapToLong(AlertPlace::stamp).max().orElseThrow();
+    return new FeedCursor(places, round, true, stamp, branch);
+  }
+
+  /// Whether its reader begins with what is kept, as from the start or a time.
+  public boolean acceptsLoss() {
+    return Arrays.stream(places.all).anyMatch(this::acceptsLossAt);
+  }
+
   private boolean acceptsLossAt(AlertPlace place) {
     return skipsExpired || place.equals(AlertPlace.START);
   }

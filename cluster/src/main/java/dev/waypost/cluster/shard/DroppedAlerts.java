@@ -7,7 +7,6 @@ import dev.waypost.store.ExpiringTimes;
 import dev.waypost.store.Retention;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +32,12 @@ public final class DroppedAlerts {
     Map<String, Long> newest = log.newestDroppedBy(order);
     Long unread = newest.remove(ExpiringTimes.EVERY_OPERATOR);
     newest.forEach((operator, stamp) -> stamps.put(PREFIX + operator, stamp));
-    if (!stamps.isEmpty()) {
-      stamps.put(ANY, Collections.max(stamps.values()));
+    long ofAny = stamps.values().stream().reduce(0L, Math::max);
+    if (!order.undelivered().isEmpty()) {
+      ofAny = Math.max(ofAny, log.newestDroppedOrSpooledBy(order));
+    }
+    if (ofAny > 0) {
+      stamps.put(ANY, ofAny);
     }
     List<Command.Note> notes = new ArrayList<>();
     if (unread != null) {

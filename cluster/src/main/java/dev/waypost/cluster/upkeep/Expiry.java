@@ -282,16 +282,29 @@ public final class Expiry {
   }
 
   /// How far alerts may expire while a sink for all operators awaits those from a stamp on. They
-  /// stay whole for as long as they fit one spool. Then they go, and no operator is refused.
-  private long sparing(Shard shard, long firstStamp, long throughStamp) {
-    ShardHistory history = shard.history();
-    long awaitedBytes =
-        history.segmentsThrough(ALERTS, throughStamp).stream()
-            .filter(id -> id.lastStamp() >= firstStamp)
-            .mapToLong(history::sizeBytes)
-            .sum();
-    return awaitedBytes > RetentionPolicy.in(control.view()).spoolQuotaBytes() * shareOf(shard)
+  /// stay whole for as long as this node's fit one spool. Then those of the shards that have more
+  /// than their share go, and no operator is refused.
+  private long sparing(Shard shard, long firstStamp, long throughStamp) throws IOException {
+    long quotaBytes = RetentionPolicy.in(control.view()).spoolQuotaBytes();
+    long awaitedBytes = awaitedBytes(shard.history(), firstStamp, throughStamp);
+    if (awaitedBytes > quotaBytes * shareOf(shard)) {
+      for (Shard other : shards.local()) {
+        if (!other.equals(shard) && shards.isCurrent(other)) {
+          long first = undelivered.in(other).getOrDefault(Selection.ALL_OPERATORS, Long.MAX_VALUE);
+          awaitedBytes += awaitedBytes(other.history(), first, throughStamp);
+        }
+      }
+    }
+    return awaitedBytes > quotaBytes
         ? throughStamp
-        : Math.min(throughStamp, through(history, ALERTS, firstStamp - 1));
+        : Math.min(throughStamp, through(shard.history(), ALERTS, firstStamp - 1));
+  }
+
+  /// Of a file from before a split, only this half's share counts. A spool is another sink's.
+  private static long awaitedBytes(ShardHistory history, long firstStamp, long throughStamp) {
+    return history.segmentsThrough(ALERTS, throughStamp).stream()
+        .filter(id -> id.lastStamp() >= firstStamp && id.spooled().isEmpty())
+        .mapToLong(id -> history.sizeBytes(id) * history.slots().size() / id.slots().size())
+        .sum();
   }
 }

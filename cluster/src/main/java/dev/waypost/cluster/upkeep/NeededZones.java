@@ -1,7 +1,6 @@
 package dev.waypost.cluster.upkeep;
 
 import dev.waypost.cluster.control.Control;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.route.Shards;
 import dev.waypost.cluster.shard.Shard;
@@ -10,7 +9,6 @@ import dev.waypost.engine.Engine;
 import dev.waypost.engine.pipeline.UndecidedPositions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.ExpiringTimes;
 import dev.waypost.store.SegmentId;
@@ -116,10 +114,7 @@ public final class NeededZones {
     }
     // A recomputation can add a visit as old as all that was kept, which varies with the segments.
     long mostMillis = 2 * (nowMillis - fromMillis);
-    // Release 0.5.0 does not know the question, and a compaction can wait for an upgrade.
-    return Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)
-        ? earliest(NAMED, new ByteWriter().varint(backlogMillis).varint(mostMillis), millis)
-        : 0;
+    return earliest(NAMED, new ByteWriter().varint(backlogMillis).varint(mostMillis), millis);
   }
 
   private long earliest(String name, ByteWriter question, long latestMillis) {

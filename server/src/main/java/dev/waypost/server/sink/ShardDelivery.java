@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -253,15 +254,27 @@ final class ShardDelivery {
     if (bySink.isEmpty()) {
       return;
     }
-    long through =
-        shard.history().segments().stream()
-            .filter(id -> id.isArchived() && id.kind() == SegmentId.Kind.ALERTS)
-            .mapToLong(SegmentId::lastStamp)
-            .reduce(0, Math::max);
+    long through = lastStampIn(SegmentId::isArchived);
     if (through > archivedStamp) {
       archivedStamp = through;
       changed.addAll(bySink.keySet());
     }
+  }
+
+  private long lastStampIn(Predicate<SegmentId> segments) {
+    return shard.history().segments().stream()
+        .filter(id -> id.kind() == SegmentId.Kind.ALERTS && segments.test(id))
+        .mapToLong(SegmentId::lastStamp)
+        .reduce(0, Math::max);
+  }
+
+  /// Retention waits for the saved place of a sink for all operators, so that goes past every
+  /// segment that the sink has passed, whether or not it had alerts for it.
+  private Standing toSave(SinkLane lane) {
+    Standing now = lane.standing(toldStamp).movedTo(archivedStamp);
+    return lane.sink().onlyOperator() == null
+        ? now.movedTo(lastStampIn(id -> now.place().isPast(id.lastStamp())))
+        : now;
   }
 
   private void save(long target) throws InterruptedException, ExecutionException {
@@ -275,9 +288,7 @@ final class ShardDelivery {
       version = controlVersion;
       for (String id : unsettled) {
         Optional.ofNullable(bySink.get(id))
-            .ifPresentOrElse(
-                lane -> standings.add(lane.standing(toldStamp).movedTo(archivedStamp)),
-                () -> absent.add(id));
+            .ifPresentOrElse(lane -> standings.add(toSave(lane)), () -> absent.add(id));
       }
     }
     try {
@@ -309,10 +320,13 @@ final class ShardDelivery {
     return owner.log(command);
   }
 
-  /// Where every sink stands now.
+  /// Where every sink stands now. Those for all operators soon have that saved.
   List<Standing> standings() {
     tell();
     synchronized (this) {
+      for (SinkLane lane : byOperator.getOrDefault(Selection.ALL_OPERATORS, List.of())) {
+        noteChange(lane.sink().id());
+      }
       return bySink.values().stream().map(lane -> lane.standing(toldStamp)).toList();
     }
   }

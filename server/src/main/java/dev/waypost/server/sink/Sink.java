@@ -2,6 +2,7 @@ package dev.waypost.server.sink;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.waypost.cluster.control.Table;
+import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.store.Selection;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ record Sink(
     @Nullable String pausedBecause) {
   static final Table<Sink> TABLE = new Table<>("sinks", Sink.class);
 
+  static final String LOST_ALERTS =
+      "it fell more than a spool behind, and retention dropped alerts that it had not had";
+
   /// @param ca PEM certificates to trust, in place of the JVM's
   /// @param sasl `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`, with `username` and `password`
   /// @param compression `gzip` or `none`, and else LZ4
@@ -44,6 +48,12 @@ record Sink(
 
   Sink paused(@Nullable String because) {
     return new Sink(id, operator, webhook, kafka, filter, includesZone, from, generation, because);
+  }
+
+  /// Goes on from where it is, without the alerts that it has been paused for losing.
+  Sink resumedAfterLoss(FeedCursor end) {
+    String knowing = FeedCursor.parse(from).knowingOfLossesBy(end).toString();
+    return new Sink(id, operator, webhook, kafka, filter, includesZone, knowing, generation, null);
   }
 
   Sink with(Webhook changed) {

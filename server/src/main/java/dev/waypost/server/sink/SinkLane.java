@@ -216,13 +216,8 @@ final class SinkLane {
     try {
       boolean more = false;
       for (FeedCursor.Run run : place.runs()) {
-        // What has expired had been delivered, or is from before a redelivery was asked for.
         AlertLog.Page page = pages.next(limit -> readInTurn(run, limit));
         pass(run, page);
-        if (page.expired() && sink().onlyOperator() == null) {
-          outlet.pause(
-              "it fell more than a spool behind, and retention dropped alerts that it had not had");
-        }
         if (page.alerts() > 0) {
           onMoved.accept(sink().id());
         }
@@ -241,10 +236,29 @@ final class SinkLane {
 
   private AlertLog.Page readInTurn(FeedCursor.Run run, int limit) throws IOException {
     try {
-      return read(shard, sink(), run, limit);
+      AlertLog.Page page = read(shard, sink(), run, limit);
+      if (hasUntoldLoss(run.place(), page)) {
+        // It stays before the loss until it is resumed, since the pause may fail to be saved.
+        outlet.pause(Sink.LOST_ALERTS);
+        throw new IOException(Sink.LOST_ALERTS);
+      }
+      return page;
     } finally {
       noteRead();
     }
+  }
+
+  /// What has expired for one operator's sink had been delivered, or is from before it began.
+  private boolean hasUntoldLoss(AlertPlace from, AlertLog.Page page) {
+    if (sink().onlyOperator() != null || !(page.expired() || from.equals(AlertPlace.START))) {
+      return false;
+    }
+    long knownStamp = FeedCursor.parse(sink().from()).begunStamp();
+    long droppedStamp = shard.history().alertsDroppedStamp();
+    // A hole that a restore has left was never dropped. Release 0.6.0 noted no stamp for a start.
+    return page.expired()
+        ? Math.max(droppedStamp, page.next().stamp() - 1) > knownStamp
+        : knownStamp != 0 && droppedStamp > knownStamp;
   }
 
   private synchronized void pass(FeedCursor.Run run, AlertLog.Page page) {

@@ -81,8 +81,16 @@ public final class Sinks implements AutoCloseable {
   /// For each operator with a sink, the first stamp in this shard that one has yet to receive.
   public Map<String, Long> undelivered(Shard shard) throws IOException {
     Map<String, Long> first = new HashMap<>();
+    var saved = new SavedPlaces(shard.notes(), shard.slots());
     for (Standing standing : standingsIn(shard)) {
-      first.merge(standing.sink().operator(), SinkLane.firstToKeep(standing, shard), Math::min);
+      Sink sink = standing.sink();
+      // A sink for all operators takes any drop past its place for a loss, under its next owner
+      // too.
+      long stamp =
+          sink.onlyOperator() == null
+              ? saved.of(sink).place().oldestStamp()
+              : SinkLane.firstToKeep(standing, shard);
+      first.merge(sink.operator(), stamp, Math::min);
     }
     return first;
   }

@@ -10,11 +10,9 @@ import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.CountedRows;
-import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.group.DeviceGroups;
-import dev.waypost.model.Provision;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.auth.SeenOperators;
@@ -52,11 +50,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
         "/v1/sinks/:id/pause",
         Scope.MANAGE,
         call -> change(call, sink -> sink.paused("on request")));
-    routes.add(
-        POST,
-        "/v1/sinks/:id/resume",
-        Scope.MANAGE,
-        call -> change(call, sink -> sink.paused(null)));
+    routes.add(POST, "/v1/sinks/:id/resume", Scope.MANAGE, this::resume);
     routes.add(POST, "/v1/sinks/:id/redeliver", Scope.MANAGE, this::redeliver);
     routes.add(POST, "/v1/sinks/:id/secret", Scope.MANAGE, this::changeSecret);
     routes.add(PUT, "/v1/sinks/:id/headers", Scope.MANAGE, this::replaceHeaders);
@@ -69,10 +63,6 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
       // A broker tells its clients where else to connect, so no check of its address would hold.
       call.caller().require(Scope.ADMIN);
     }
-    if (request.compression() != null
-        && !Level.rules(control.view()).has(Provision.SINKS_CHOOSE_COMPRESSION)) {
-      throw new Problem(409, "compression can be chosen once every node has been upgraded");
-    }
     String operator = operatorOf(call, request);
     Sink sink =
         request.toSink(
@@ -82,11 +72,6 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
             operator,
             readableCursor(operator, requireNonNullElse(request.from(), "now")),
             networks);
-    if ((sink.onlyOperator() == null || sink.filter().hours() != null)
-        && !Level.rules(control.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
-      throw new Problem(
-          409, "hours and all_operators can be used once every node has been upgraded");
-    }
     CountedRows.add(
         new RequestControl(control, call), Sinks.setOf(operator), view -> addition(view, sink));
     // Another copy of the request may have chosen the secret, or a later request changed it.
@@ -145,6 +130,15 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   private void show(Call call) {
     Sink sink = find(call);
     call.json(shown(sink, false, sinks.statuses(sink.operator()).of(sink.id())));
+  }
+
+  private void resume(Call call) throws InterruptedException {
+    if (Sink.LOST_ALERTS.equals(find(call).pausedBecause())) {
+      FeedCursor end = feed.resolve("now");
+      change(call, sink -> sink.resumedAfterLoss(end));
+    } else {
+      change(call, sink -> sink.paused(null));
+    }
   }
 
   private void redeliver(Call call) throws InterruptedException {
@@ -212,8 +206,12 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
   /// Refuses a cursor that has expired, as the feed does.
   private String readableCursor(String operator, String text) throws InterruptedException {
     FeedCursor cursor = feed.resolve(text);
-    feed.read(operator.equals(Selection.ALL_OPERATORS) ? null : operator, cursor, 1, Duration.ZERO);
-    return cursor.toString();
+    boolean isForAll = operator.equals(Selection.ALL_OPERATORS);
+    feed.read(isForAll ? null : operator, cursor, 1, Duration.ZERO);
+    return (isForAll && cursor.acceptsLoss()
+            ? cursor.knowingOfLossesBy(feed.resolve("now"))
+            : cursor)
+        .toString();
   }
 
   private Sink find(Call call) {
