@@ -17,6 +17,8 @@ A gateway that is busy for a share p of its time needs d p / (1 - p) for the que
 | A header for the age | Senders that are changed | It mends nothing for those that exist |
 | **Count a row's age, up to a debt that fades over 4d** | p up to 0.8 | Only old or timeless rows lengthen waits, and only after a failure |
 
+The first version took a request's oldest row. In a fleet whose links delay one position in a hundred, nearly every large request has such a row, so it now takes the median.
+
 ## Behind a refusal for a limit
 
 A limit can hold for days, and a lone tracker that is turned away looks like a gateway that retries one row.

@@ -3,7 +3,7 @@
 - **Found by:** a model that tested 0.6.0, with two gateways that each post one request at a time.
 - **How it showed:** One node was frozen for 11 s, and one alert in fifteen was missing or wrong. The gateway needed several more seconds for its queue, and the rows at its end missed their wait.
 - **Cause:** Waits stood for an outage and 3 s more, however long it was. The rows that came afterwards were saved at once, and so looked prompt.
-- **Fix:** `Aftermath` keeps the time for which a node has held an operator up as a debt that fades. While it lasts, rows that are no older than the debt count as delayed by their age. [The decision](../queues-that-we-cause.md) has the options.
+- **Fix:** `Aftermath` keeps the time for which a node has held an operator up as a debt that fades. While it lasts, rows that are no older than the debt count as delayed by their median age. After a stop of all nodes, the debt is the age of a shard's last entry. [The decision](../queues-that-we-cause.md) has the options.
 - **Cost:** After a failure of d, an operator with a slow clock or with rows that have no time waits up to d longer for a lost position, for up to 4d. A node's death alone leaves too small a debt to count. A healthy node reads one flag for each request.
-- **Not covered:** A node that has just started has no debt, so the queue after a stop of all nodes gets only the 3 s. Two recorded runs in which a position just missed its wait in a storm were not traced. Slow saves after an outage now add up, which is their likeliest cause.
+- **Not covered:** A gateway that is busy for over four fifths of its time, and what is over 5 minutes old. Two recorded runs in which a position just missed its wait in a storm were not traced. Slow saves after an outage now add up, which is their likeliest cause.
 - **Test:** `AftermathTest`.

@@ -3,6 +3,7 @@ package dev.waypost.legacy;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.query.OpenEpisode;
@@ -35,7 +36,7 @@ class HandOverTest {
       List<OpenEpisode> open = openStays(frozen);
       ShardEngine current = frozen.under(Rules.CURRENT);
 
-      assertThat(current).isInstanceOf(Engine.class);
+      assertThat(current).isInstanceOf(CurrentEngine.class);
       assertThat(openStays(current)).as("%s", old).isEqualTo(open);
       stays += open.size();
     }

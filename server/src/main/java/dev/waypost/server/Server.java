@@ -153,7 +153,7 @@ public final class Server implements AutoCloseable {
                   .report(
                       Stream.of(
                               held,
-                              ingest.aftermath().tick(held, node.shards().hearsOfOutage()),
+                              ingest.aftermath().tick(held, node.shards().outages()),
                               loops.tick(),
                               signIns.tick(),
                               node.holdups(),

@@ -14,7 +14,8 @@ import java.util.Map;
 /// @param sender a sender that mixes operators, or [Origin#ANONYMOUS]. If there is one, all the
 ///   operators that it carries are held up too, and `EVERYONE` means only those
 /// @param delayNanos for [Kind#LATE], how long we have had the oldest unsaved row; for
-///   [Kind#BEHIND], its age. The two kinds for limits say what it is for them
+///   [Kind#BEHIND], its age; for [Kind#OUTAGE], 0 or how long it had lasted when a node started.
+///   The two kinds for limits say what it is for them
 /// @param tag the same in all copies of one report, so that no node hears it twice
 public record Holdup(
     Kind kind, String operator, long sender, long delayNanos, long untilNanos, long tag) {

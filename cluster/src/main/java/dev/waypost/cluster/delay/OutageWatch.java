@@ -47,6 +47,15 @@ public final class OutageWatch {
     restarted.addAll(groups);
   }
 
+  /// This node begins to own a shard whose last entry is so old. If the shard has had no other
+  /// owner since this node started, it may have been down for all that time.
+  public void onOwning(String group, Duration sinceLastEntry, long nowNanos) {
+    if (restarted.contains(group)) {
+      gossip.report(
+          List.of(Holdup.outage(Holdup.GRACE, nowNanos).longerBy(sinceLastEntry.toNanos())));
+    }
+  }
+
   /// Looks at the shards that this node votes in. For one thread, many times a second.
   public void lookForOwners(
       Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {

@@ -135,6 +135,8 @@ public final class Owner implements Ownership {
           Duration.ofMillis(Math.min(outMillis, LONGEST_OUTAGE.toMillis())).plusSeconds(1);
       queue.onOutage(System.nanoTime() - out.toNanos(), System.nanoTime());
       var _ = refusals.look(Set.of(Tick.EVERYONE));
+      Duration counted = Duration.ofMillis(Math.min(outMillis, Holdup.LONGEST.toMillis()));
+      owners.outages().onOwning(shard.group(), counted, System.nanoTime());
     }
     allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);

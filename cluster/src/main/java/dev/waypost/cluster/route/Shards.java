@@ -260,12 +260,16 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
 
   /// Whether some node or shard is out, for more than a hiccup.
   public boolean hearsOfOutage() {
+    return !outages().isEmpty();
+  }
+
+  /// The reports that say so.
+  public List<Holdup> outages() {
     long nowNanos = System.nanoTime();
     return owners.gossip().at(nowNanos).stream()
-        .anyMatch(
-            holdup ->
-                holdup.kind() == Holdup.Kind.OUTAGE
-                    && holdup.untilNanos() - nowNanos > Holdup.GRACE.toNanos() / 2);
+        .filter(holdup -> holdup.kind() == Holdup.Kind.OUTAGE)
+        .filter(holdup -> holdup.untilNanos() - nowNanos > Holdup.GRACE.toNanos() / 2)
+        .toList();
   }
 
   /// Tells every shard what this node is holding up, if anything. Once called, it is expected

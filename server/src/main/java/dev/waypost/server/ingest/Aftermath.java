@@ -8,6 +8,7 @@ import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /// old their rows are, such as a gateway that posts one request at a time.
 ///
 /// The time for which we held senders up is a debt, which no queue of our making can exceed. While
-/// it lasts, a row that is no older than the debt is taken to have queued for all its age. So a
-/// fleet whose rows are fresh again pays nothing, and a wrong clock costs no more than the debt.
+/// it lasts, rows that are no older than the debt are taken to have queued for their median age. So
+/// a fleet whose rows are fresh again pays nothing, and a wrong clock costs no more than the debt.
 /// Thread-safe.
 public final class Aftermath {
   /// A shorter queue fits into the shortest wait.
@@ -33,7 +34,8 @@ public final class Aftermath {
   /// four fifths of its time.
   private static final int FADING = 4;
 
-  /// Slow saves add up only for so long after an outage. Later they are steady.
+  /// Slow saves add up only for so long after an outage. Later they are steady. Nor is the age of
+  /// rows with no time guessed for longer.
   private static final Duration RECOVERY = Duration.ofMinutes(1);
 
   /// A sender's next request is expected within this.
@@ -50,6 +52,10 @@ public final class Aftermath {
       growsUntilNanos = nowNanos;
     }
 
+    void raiseTo(long leastNanos) {
+      nanos = Math.min(Math.max(nanos, leastNanos), MOST_DEBT.toNanos());
+    }
+
     void pass(boolean grows, long stepNanos) {
       nanos = Math.clamp(nanos + (grows ? stepNanos : -stepNanos / FADING), 0, MOST_DEBT.toNanos());
     }
@@ -64,12 +70,14 @@ public final class Aftermath {
   private final Map<String, Long> oldestNanos = new HashMap<>();
   private @Nullable Long tickedNanos;
   private long recoversUntilNanos;
+  private volatile long guessesUntilNanos;
   private volatile boolean owesAny;
 
   /// `clock` gives nanoseconds.
   public Aftermath(LongSupplier clock) {
     this.clock = clock;
     recoversUntilNanos = clock.getAsLong();
+    guessesUntilNanos = recoversUntilNanos;
     toAll = new Debt(recoversUntilNanos);
   }
 
@@ -84,17 +92,24 @@ public final class Aftermath {
     if (owedNanos < LEAST_DEBT.toNanos()) {
       return;
     }
-    long ageNanos = 0;
+    var ages = new LongArrayList();
     boolean timed = false;
     while (row.next()) {
       if (row.timeMillis() != Position.ABSENT) {
         timed = true;
         long nanos = MILLISECONDS.toNanos(nowMillis - row.timeMillis());
-        ageNanos =
-            nanos <= owedNanos + Holdup.GRACE.toNanos() ? Math.max(ageNanos, nanos) : ageNanos;
+        if (nanos <= owedNanos + Holdup.GRACE.toNanos()) {
+          ages.add(nanos);
+        }
       }
     }
-    note(operators, timed ? ageNanos : Math.min(owedNanos, Holdup.LONGEST_ABSENCE.toNanos()));
+    if (!ages.isEmpty()) {
+      // A queue ages all its rows. A few stragglers or wrong clocks are no sign of one.
+      ages.unstableSort(null);
+      note(operators, ages.getLong(ages.size() / 2));
+    } else if (!timed && clock.getAsLong() - guessesUntilNanos < 0) {
+      note(operators, Math.min(owedNanos, Holdup.LONGEST_ABSENCE.toNanos()));
+    }
   }
 
   private synchronized long owedTo(Set<String> operators) {
@@ -115,14 +130,16 @@ public final class Aftermath {
   /// Lets time pass, and returns the queues that rows have shown since the last call.
   ///
   /// @param held what this node is holding up now
-  /// @param outage whether some node or shard is out
-  public synchronized List<Holdup> tick(List<Holdup> held, boolean outage) {
+  /// @param outages the reports that some node or shard is out
+  public synchronized List<Holdup> tick(List<Holdup> held, List<Holdup> outages) {
     long nowNanos = clock.getAsLong();
     long stepNanos = tickedNanos == null ? 0 : nowNanos - tickedNanos;
     tickedNanos = nowNanos;
-    boolean out = outage || stepNanos > FROZEN.toNanos();
+    boolean out = !outages.isEmpty() || stepNanos > FROZEN.toNanos();
     recoversUntilNanos = out ? nowNanos + RECOVERY.toNanos() : recoversUntilNanos;
+    guessesUntilNanos = out ? recoversUntilNanos : guessesUntilNanos;
     toAll.pass(out, stepNanos);
+    outages.forEach(outage -> toAll.raiseTo(outage.delayNanos()));
     debts.values().forEach(debt -> debt.pass(debt.growsUntilNanos - nowNanos > 0, stepNanos));
     debts.values().removeIf(debt -> debt.nanos == 0);
     held.forEach(holdup -> owe(holdup, nowNanos));
@@ -143,7 +160,8 @@ public final class Aftermath {
       return;
     }
     Debt debt = debts.computeIfAbsent(holdup.operator(), _ -> new Debt(nowNanos));
-    debt.nanos = Math.max(Math.max(debt.nanos, toAll.nanos), isLate ? holdup.delayNanos() : 0);
+    debt.raiseTo(Math.max(toAll.nanos, isLate ? holdup.delayNanos() : 0));
+    guessesUntilNanos = nowNanos + RECOVERY.toNanos();
     if (!isLate || recoversUntilNanos - nowNanos > 0) {
       debt.growsUntilNanos += Math.max(0, holdup.untilNanos() - debt.growsUntilNanos);
     }

@@ -20,7 +20,8 @@ class AftermathTest {
     FREEZE,
     OUTAGE,
     SLOW_SAVE,
-    REFUSALS
+    REFUSALS,
+    RESTART
   }
 
   private long nowMillis;
@@ -38,7 +39,8 @@ class AftermathTest {
     "FREEZE,11,0.8",
     "OUTAGE,120,0.75",
     "SLOW_SAVE,8,0.5",
-    "REFUSALS,40,0.75"
+    "REFUSALS,40,0.75",
+    "RESTART,60,0.75"
   })
   void aGatewaysQueueIsOurDelayUntilItIsShorterThanAnyWait(
       Trouble trouble, int seconds, double busy) {
@@ -54,6 +56,7 @@ class AftermathTest {
     assertThat(delayAfter("acme", nowMillis - 200)).isZero();
     assertThat(delayAfter("acme", nowMillis - 3_600_000)).isZero();
     assertThat(delayAfter("acme", nowMillis + 60_000)).isZero();
+    assertThat(delayAfter("acme", nowMillis, nowMillis - 8_000, nowMillis)).isZero();
   }
 
   @Test
@@ -90,9 +93,13 @@ class AftermathTest {
   private void suffer(Trouble trouble, long millis) {
     long began = nowMillis;
     nowMillis += trouble == Trouble.FREEZE ? millis - 100 : 0;
+    if (trouble == Trouble.RESTART) {
+      aftermath.tick(List.of(), List.of(holdup(Kind.OUTAGE, millis)));
+      return;
+    }
     while (nowMillis < began + millis) {
       switch (trouble) {
-        case FREEZE -> step(false);
+        case FREEZE, RESTART -> step(false);
         case OUTAGE -> step(true);
         case SLOW_SAVE -> step(false, holdup(Kind.LATE, nowMillis + 100 - began));
         case REFUSALS -> step(false, holdup(Kind.REFUSED, 0));
@@ -104,9 +111,11 @@ class AftermathTest {
     return new Holdup(kind, "acme", delayMillis * MILLI, (nowMillis + 400) * MILLI);
   }
 
-  private long delayAfter(String operator, long timeMillis) {
+  private long delayAfter(String operator, long... timesMillis) {
     var rows = new PositionWriter();
-    rows.add(Position.of(operator, "van", 1, timeMillis, 52, 21));
+    for (long millis : timesMillis) {
+      rows.add(Position.of(operator, "van", 1, millis, 52, 21));
+    }
     aftermath.onRows(Set.of(operator), rows.cursor(), nowMillis);
     return step(false).stream()
         .filter(queue -> queue.kind() == Kind.LATE && queue.operator().equals(operator))
@@ -116,6 +125,6 @@ class AftermathTest {
 
   private List<Holdup> step(boolean outage, Holdup... held) {
     nowMillis += 100;
-    return aftermath.tick(List.of(held), outage);
+    return aftermath.tick(List.of(held), outage ? List.of(holdup(Kind.OUTAGE, 0)) : List.of());
   }
 }
