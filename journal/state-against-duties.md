@@ -7,7 +7,7 @@ A dash means that the duty does not touch that state. A name is the test of the 
 
 | State | A device's erasure | An operator's | A late or repeated one | Restore | Retention | Split | Join, override |
 |---|---|---|---|---|---|---|---|
-| Positions, alerts, visits | Hidden, then purged: `ErasureTwinTest` | The same: `ErasureIT` | By the order's date: `ErasureNotesTest`, `WrongClockTest` | Logged again: `ErasuresTest` | `ExpiryTest` | Every shard logs each order: `SlicedErasureTest` | Forgotten orders are logged again |
+| Positions, alerts, visits | Hidden, then purged: `ErasureTwinTest` | The same: `ErasureIT` | By the order's date: `ErasureNotesTest`, `SetBackClockTest` | Logged again: `ErasuresTest` | `ExpiryTest` | Every shard logs each order: `SlicedErasureTest` | Forgotten orders are logged again |
 | Zones, with their hours and locks | - | Compacted away: `ErasuresTest` | Steps have ids | `ErasuresTest` | `CompactionIT` | - | `CatalogTest` |
 | Today's members, in the control tables | Taken out before the order is saved: `GroupsTest` | Deleted in several changes: `GroupsTest` | Only while the order is not in force: `GroupsTest`, `LostErasuresTest` | Taken out if the backup lacks the order: `GroupsTest` | - | - | Sent in pieces |
 | The control group's log, and the mirror's file | The request keeps the id anyway | Trimmed and rewritten: `GroupsTest` | - | The same | - | - | Set-aside copies and lost rows are swept |

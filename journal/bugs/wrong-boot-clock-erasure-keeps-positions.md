@@ -6,4 +6,4 @@
 - **Fix:** [A clock for stamps](../stamps-after-a-wrong-clock.md) dates both. A row came before an erasure if its segment did. An order is never dated after a later set-back.
 - **Wrong guesses:** See that entry.
 - **Cost:** None known.
-- **Test:** `WrongClockTest`, `StampClockTest`.
+- **Test:** `SetBackClockTest`, `StampClockTest`.

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// A shard whose owners' clocks are ten hours out, and are then put right.
-class WrongClockTest {
+class SetBackClockTest {
   private static final long ERROR = Duration.ofHours(10).toMillis();
 
   @TempDir Path folder;
