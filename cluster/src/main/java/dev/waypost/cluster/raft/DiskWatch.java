@@ -18,8 +18,6 @@ final class DiskWatch {
   /// Long enough for an election.
   private static final Duration ASKED_SILENCE = Duration.ofSeconds(3);
 
-  private static final Duration SLOWEST_ANSWER = Duration.ofSeconds(5);
-
   private final Replica replica;
   private long progress;
   private long movedNanos = System.nanoTime();
@@ -38,7 +36,7 @@ final class DiskWatch {
 
   /// Returns false if it is silent already, or the followers could elect nobody.
   boolean fallSilent() {
-    if (isSilent() || !areMajority(replica.followers(), SLOWEST_ANSWER)) {
+    if (isSilent() || !areMajority(replica.followers(), Follower.SLOWEST_ANSWER)) {
       return false;
     }
     silentUntilNanos = System.nanoTime() + ASKED_SILENCE.toNanos();

@@ -15,6 +15,9 @@ public record Follower(
     byte[] report,
     long askedNanos,
     long heardNanos) {
+  /// A live follower answers within this time, even behind a link that is full.
+  public static final Duration SLOWEST_ANSWER = Duration.ofSeconds(5);
+
   public boolean heardWithin(Duration period) {
     return System.nanoTime() - heardNanos <= period.toNanos();
   }

@@ -428,9 +428,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   @Override
-  public boolean hasStandby(RaftGroup group) {
+  public boolean standsBy(RaftGroup group, NodeId follower) {
     return !machines.containsKey(group.name())
-        || group.followers().stream().anyMatch(Crew::holdsEngine);
+        || group.followers().stream()
+            .anyMatch(each -> each.voter().node().equals(follower) && Crew.holdsEngine(each));
   }
 
   /// On the owner: makes the slots from `at` a new shard on the same nodes, unless that is done. It

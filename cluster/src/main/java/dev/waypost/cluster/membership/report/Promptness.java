@@ -3,6 +3,7 @@ package dev.waypost.cluster.membership.report;
 import dev.waypost.cluster.peer.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,9 @@ public final class Promptness {
 
   /// The last entry of a group that is in its leader's log, on that one's disk, and on the disk of
   /// each follower that votes.
-  public record Ends(long logged, long synced, Map<NodeId, Long> followers) {
+  ///
+  /// @param allAnswer whether all of those are alive
+  public record Ends(long logged, long synced, Map<NodeId, Long> followers, boolean allAnswer) {
     List<NodeId> followersWithout(long index) {
       return followers.keySet().stream()
           .filter(node -> followers.getOrDefault(node, index) < index)
@@ -70,16 +73,29 @@ public final class Promptness {
     Map<NodeId, Integer> lagging = new HashMap<>();
     int onTime = 0;
     int late = 0;
+    List<Ends> unfollowed = new ArrayList<>();
     for (var each : led.entrySet()) {
       Group group = groups.computeIfAbsent(each.getKey(), _ -> new Group());
       Ends ends = each.getValue();
       boolean hasNews = group.advance(ends.logged, nowNanos);
       List<NodeId> behind = ends.followersWithout(group.dueIndex);
-      if (ends.synced < group.dueIndex || behind.size() == ends.followers.size()) {
+      if (ends.synced < group.dueIndex) {
         late++;
+      } else if (behind.size() == ends.followers.size()) {
+        unfollowed.add(ends);
       } else if (hasNews || !behind.isEmpty()) {
         onTime++;
         behind.forEach(node -> lagging.merge(node, 1, Integer::sum));
+      }
+    }
+    // Followers that are all behind tell of this node's links, unless another shard shows those to
+    // be sound, or one of them is dead and so the other may be slow.
+    if (onTime == 0) {
+      late += (int) unfollowed.stream().filter(Ends::allAnswer).count();
+    } else {
+      onTime += unfollowed.size();
+      for (Ends ends : unfollowed) {
+        ends.followers.keySet().forEach(node -> lagging.merge(node, 1, Integer::sum));
       }
     }
     double busy = Math.max(1, late + onTime);

@@ -12,6 +12,7 @@ import dev.waypost.cluster.peer.Lane;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.peer.Peers;
+import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.LogEnd;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.RaftHost;
@@ -106,10 +107,14 @@ public final class Reports {
       if (end != null && GroupPlacement.isShard(group.name())) {
         Map<NodeId, Long> followers = new HashMap<>();
         var voters = group.members();
-        group.followers().stream()
-            .filter(each -> voters.contains(each.voter()))
-            .forEach(each -> followers.merge(each.voter().node(), each.matchIndex(), Math::max));
-        led.put(group.name(), new Promptness.Ends(end.index(), group.syncedIndex(), followers));
+        var voting =
+            group.followers().stream().filter(each -> voters.contains(each.voter())).toList();
+        voting.forEach(each -> followers.merge(each.voter().node(), each.matchIndex(), Math::max));
+        boolean allAnswer =
+            voting.stream().allMatch(each -> each.heardWithin(Follower.SLOWEST_ANSWER));
+        led.put(
+            group.name(),
+            new Promptness.Ends(end.index(), group.syncedIndex(), followers, allAnswer));
       }
     }
     promptness.look(led, System.nanoTime());

@@ -21,8 +21,9 @@ class PromptnessTest {
       looks++;
       look(
           Map.of(
-              "busy", new Promptness.Ends(looks, looks - own, Map.of(B, looks - b, C, looks - c)),
-              "idle", new Promptness.Ends(0, 0, Map.of(B, 0L, C, 0L))));
+              "busy",
+                  new Promptness.Ends(looks, looks - own, Map.of(B, looks - b, C, looks - c), true),
+              "idle", new Promptness.Ends(0, 0, Map.of(B, 0L, C, 0L), true)));
     }
   }
 
@@ -45,6 +46,30 @@ class PromptnessTest {
 
     assertThat(promptness.isSlow()).isTrue();
     assertThat(promptness.lags(B)).isFalse();
+  }
+
+  @Test
+  void slowFollowersAreNotBlamedOnANodeWhoseOtherShardsAreOnTime() {
+    var d = new NodeId("d");
+    for (looks = SLOW; looks < 10 * LOOKS_A_SECOND; looks++) {
+      var late = new Promptness.Ends(looks, looks, Map.of(B, looks - SLOW, C, looks - SLOW), true);
+      var sound = new Promptness.Ends(looks, looks, Map.of(B, looks - SLOW, d, looks), true);
+      look(Map.of("one", late, "two", late, "three", sound));
+    }
+
+    assertThat(promptness.isSlow()).isFalse();
+    assertThat(promptness.isPrompt()).isTrue();
+    assertThat(promptness.lags(C)).isTrue();
+    assertThat(promptness.lags(d)).isFalse();
+  }
+
+  @Test
+  void norIsASlowFollowerBesideADeadOne() {
+    for (looks = SLOW; looks < 10 * LOOKS_A_SECOND; looks++) {
+      look(Map.of("one", new Promptness.Ends(looks, looks, Map.of(B, looks - SLOW, C, 0L), false)));
+    }
+
+    assertThat(promptness.isSlow()).isFalse();
   }
 
   @Test
@@ -71,7 +96,7 @@ class PromptnessTest {
     run(10, 0, 0, 0);
     for (int i = 0; i < 2 * LOOKS_A_SECOND; i++) {
       looks++;
-      look(Map.of("idle", new Promptness.Ends(0, 0, Map.of(B, 0L, C, 0L))));
+      look(Map.of("idle", new Promptness.Ends(0, 0, Map.of(B, 0L, C, 0L), true)));
     }
 
     assertThat(promptness.isPrompt()).isFalse();
