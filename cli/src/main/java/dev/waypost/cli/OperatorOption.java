@@ -10,17 +10,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /// Whom a command acts for.
 final class OperatorOption {
   private static final Duration POLL_GAP = Duration.ofMillis(500);
 
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  private @Nullable String name;
+
   @Option(
       names = "--operator",
       paramLabel = "NAME",
       description = "The operator to act for. A key or a file that names another is refused.")
-  private @Nullable String name;
+  void setName(@Nullable String given) {
+    if (given != null && given.isBlank()) {
+      throw new ParameterException(command.commandLine(), "--operator is empty");
+    }
+    name = given;
+  }
 
   @Nullable String name() {
     return name;

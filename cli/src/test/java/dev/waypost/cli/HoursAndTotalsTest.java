@@ -136,6 +136,8 @@ class HoursAndTotalsTest {
   @Test
   void mistakesAreRefusedByName() {
     assertRefused(400, "by must be", () -> nodes.get("visits/totals?by=customer"));
+    assertRefused(400, "'exited_to' is empty", () -> nodes.get("visits/totals?by=zone&exited_to="));
+    assertRefused(400, "'operator' is empty", () -> nodes.getOfAll("positions?operator="));
     assertRefused(400, "free_s", () -> nodes.get("visits/totals?by=zone&free_s=1h"));
     assertRefused(400, "join_gap_s", () -> nodes.get("visits?join_gap_s=-1"));
     assertRefused(400, "hours must be in or out", () -> nodes.get("alerts?hours=night"));

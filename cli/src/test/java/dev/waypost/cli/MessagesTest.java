@@ -38,6 +38,8 @@ class MessagesTest {
           simulate day --scale 0.00001 --out DIR --zones-only   | 2 | --zones-only has no effect with --out
           faults --url= --only kill                             | 2 | --only has no effect on a running cluster
           bench day --scale 0.00001 --url= --nodes 5            | 2 | --nodes has no effect on a running cluster
+          alerts --operator=                                    | 2 | --operator is empty
+          zones export --operator=                              | 2 | --operator is empty
           snd                                                   | 2 | waypost send?
           zones                                                 | 2 | Save the zones of a file
           """)

@@ -15,6 +15,10 @@ record Parameters(Set<String> names, Set<String> repeatable, boolean open) {
   static final Parameters NONE = new Parameters(Set.of(), Set.of(), false);
   static final Parameters ANY = new Parameters(Set.of(), Set.of(), true);
 
+  /// Passing over an empty one, as from an unset variable, would widen or misdate the request.
+  private static final Set<String> NARROWING =
+      Set.of("operator", "from", "to", "exited_from", "exited_to", "effective_at");
+
   /// Returns each parameter's values, or throws a 400.
   Map<String, List<String>> read(@Nullable String query) {
     if (query == null) {
@@ -37,6 +41,10 @@ record Parameters(Set<String> names, Set<String> repeatable, boolean open) {
       throw Problem.badRequest(
           "this request has no parameter '%s'; it takes %s"
               .formatted(name, names.isEmpty() ? "none" : String.join(", ", names)));
+    }
+    if (NARROWING.contains(name) && values.contains("")) {
+      throw Problem.badRequest(
+          "the parameter '" + name + "' is empty; give it a value, or leave it out");
     }
     if (values.size() > 1 && !repeatable.contains(name)) {
       throw Problem.badRequest("the parameter '" + name + "' takes one value, and is repeated");
