@@ -2,6 +2,8 @@
 
 Subject: Order and clocks. Status: current.
 
+Release 0.7.0 [narrowed this rule](bugs/retried-part-of-a-backlog-is-late.md).
+
 ## Problem
 
 Five of six backlogs in the storm have lost a position. What was left of an outage kept the outage's wait, and every wait for backlog starts again while backlog is being refused.

@@ -180,12 +180,12 @@ class EarlierTripTest {
     Trip late = Trip.nearA();
     late.timeMillis -= 100 * Limits.DAY;
     List<Position> sent =
-        Trip.join(late.record(Trip.FAR, 1), late.record(Trip.IN, 1), late.record(Trip.FAR, 1));
+        Trip.join(late.record(Trip.FAR, 1), late.record(Trip.IN, 1), late.record(Trip.FAR, 2));
     late.send(List.of(sent.getFirst(), sent.getLast())).seconds(10).send(sent.get(1)).expect();
 
     assertThat(late.engine.queries().device(Trip.OPERATOR, Trip.TRUCK).orElseThrow().waits())
         .extracting(DeviceStatus.Wait::reason)
         .contains("late_backlog");
-    late.seconds(1).expect("enter A 2 late", "exit A 3 late");
+    late.seconds(61).expect("enter A 2 late", "exit A 4 late");
   }
 }

@@ -120,7 +120,7 @@ class OrderTest {
     List<Position> before = trip.stay(OUT, 6).record(OUT, 20);
     trip.record(OUT, 1);
     List<Position> after = trip.record(IN, 20);
-    trip.stay(IN, 1).send(before, true).storm(1).send(after, true).storm(100).seconds(2).expect();
+    trip.stay(IN, 1).send(before, true).storm(1).send(after, true).storm(100).seconds(59).expect();
     trip.seconds(1).expect("enter A 28");
   }
 

@@ -115,7 +115,8 @@ public final class ArchiveLookUp {
                 byNumber ? row.seq() : row.timeMillis(),
                 row.latE7(),
                 row.lonE7(),
-                SavedRow.arrivalOf(row)));
+                SavedRow.arrivalOf(row),
+                Sighting.countOf(row.seq())));
       }
     }
   }

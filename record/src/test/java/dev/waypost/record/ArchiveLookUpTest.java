@@ -50,6 +50,7 @@ class ArchiveLookUpTest {
             1,
             1_000,
             false,
+            false,
             List.of(new Sighting(1_000, 1, 1, 9_000)));
 
     assertThatCode(() -> ArchiveLookUp.answer(lookUp, history.positions()))

@@ -125,7 +125,6 @@ class GivingUpTest extends WithVan {
   }
 
   @Test
-  @KnownBug("stragglers-from-before-a-step-back-pass-for-new")
   void thoseThatAreTimedLaterThanAllTheRestAreNamedOrRight() throws IOException {
     var trip = new Trip(true, true, 2 * SECOND, ENTER + 3, HOUR + 500);
     sendWithStragglers(trip, 3);

@@ -41,7 +41,7 @@ final class Bundles {
     Run lower = held.before(upper);
     for (int apart = 0; lower != null && apart < MOST_RUNS; lower = held.before(upper)) {
       if (wentOn(lower, upper, costs)) {
-        join(world, held, lower, upper, costs);
+        join(world, ledger, lower, upper, costs);
       } else {
         apart++;
       }
@@ -63,9 +63,10 @@ final class Bundles {
         && costs.goesOn(lower, upper);
   }
 
-  private static void join(World world, Runs held, Run lower, Run upper, Costs costs) {
+  private static void join(World world, Ledger ledger, Run lower, Run upper, Costs costs) {
+    Runs held = ledger.held;
     Link link = costs.rhythm().link(lower, upper);
-    boolean isLost = upper.gap.isLoss(link) && upper.gap.has(Gap.TOGETHER);
+    boolean isLost = upper.gap.isLoss(link) && Patience.isPassedOver(ledger, upper);
     Gap wait = isLost ? new Gap(Gap.Kind.SMALL, upper.gap.narrowedAt(), false) : upper.gap;
     held.remove(upper);
     upper.within = Gap.longerOf(upper.within, isLost ? wait : Gaps.widened(wait, link));

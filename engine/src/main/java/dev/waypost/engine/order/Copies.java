@@ -8,6 +8,9 @@ import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
+import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
@@ -89,6 +92,24 @@ final class Copies {
     for (Run run : ledger.held.near(position)) {
       if (run.spans(position) && !ledger.recent.covers(run)) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether a position is a copy of a held one, of which there are more than hashes are kept.
+  static boolean isHeld(World world, Device device, Ledger ledger, Fix fix, Run position) {
+    if (ledger.held.isEmpty() || !world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION)) {
+      return false;
+    }
+    for (Run run : ledger.held.near(position)) {
+      if (run.spans(position)
+          && !ledger.recent.covers(run)
+          && (run.byTime || run.loose || !Habits.rhythm(device, ledger).fits(run, position))) {
+        world.meter.chargeWork(device, Effort.ofFinding(run.size));
+        if (requireNonNull(run.rows).hasCopyOf(fix)) {
+          return true;
+        }
       }
     }
     return false;

@@ -20,6 +20,10 @@ final class Effort {
   }
 
   /// For one look at runs that do not simply follow each other.
+  static long ofFinding(int positions) {
+    return 4L + positions / 1_024;
+  }
+
   static long ofSorting(int runs) {
     return (long) lookedAt(runs) * lookedAt(runs) / 4;
   }

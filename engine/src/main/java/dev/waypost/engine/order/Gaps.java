@@ -203,7 +203,13 @@ final class Gaps {
 
   private static void open(Device device, Run run, @Nullable Run before) {
     if (before != null) {
-      run.gap = widened(run.gap, Habits.rhythm(device).link(before, run));
+      Link link = Habits.rhythm(device).link(before, run);
+      run.gap = widened(run.gap, link);
+      if (run.timeless
+          && link.kind() == Link.Kind.COUNTS_ON
+          && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION)) {
+        run.gap = run.gap.watched();
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
@@ -226,6 +227,7 @@ public final class Inquiries {
         from + fixes.size(),
         device.usualIntervalMillis(),
         false,
+        SoundPast.of(device.ledger(), Habits.rhythm(device)) != null,
         held);
   }
 
@@ -260,6 +262,7 @@ public final class Inquiries {
       run.untracked =
           recall.oldThroughMillis() == Recall.NONE_KEPT
               && world.has(Provision.STRAYS_BEGIN_NO_EPOCH);
+      run.contradicts |= recall.elsewhere() && world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
       run.seen &= !recall.elsewhere() || isPartOfBacklog(device, ledger, run);
     }
     if (run.size > 0) {

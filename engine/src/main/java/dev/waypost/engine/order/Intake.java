@@ -106,7 +106,10 @@ final class Intake {
             : Copies.source(ledger, position);
     source = source != null && Copies.startsElsewhere(source, position, costs) ? null : source;
     boolean ofBacklog = EqualRows.isNextOfBacklog(device, ledger, position, costs);
-    boolean known = !ofBacklog && ledger.recent.contains(hash);
+    boolean known =
+        !ofBacklog
+            && (ledger.recent.contains(hash)
+                || Copies.isHeld(world, device, ledger, fix, position));
     boolean doubted =
         source != null
             && !known
@@ -122,6 +125,7 @@ final class Intake {
     boolean cleared = doubted && vetting.clears(verdict, source, position);
     source = cleared ? null : source;
     position.seen = source != null;
+    position.contradicts = cleared && world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
     boolean certain = !cleared && !ofBacklog && Copies.isCertain(ledger, position, costs);
     if (certain || known || (doubted && verdict == Verdict.COPY)) {
       past.dropCopiesBefore(device, ledger, position);
@@ -223,6 +227,9 @@ final class Intake {
     if ((position.byTime || rhythm.skips()) && world.has(Provision.STRAYS_BEGIN_NO_EPOCH)) {
       near = Strays.afterFirstCopy(ledger, position, Strays.ofCopy(ledger, position, near));
     }
+    if (last != null && !position.byTime && SoundPast.precedes(last, position)) {
+      near = near.only(other -> !Latecomers.isInMidCount(ledger, other, rhythm));
+    }
     if (world.has(Provision.COPIES_PROVE_NO_COUNT)) {
       near = DifferingCopy.keepApart(ledger, position, near, costs);
     }
@@ -287,7 +294,11 @@ final class Intake {
         && past.extendLate(device, fix, position, rhythm)) {
       return Taken.DROPPED;
     }
-    return hold(ledger, position, near, rhythm);
+    return !position.seen
+            && (past.latecomers.takeIfInHole(device, ledger, fix, position, rhythm)
+                || past.latecomers.takeIfBeforeStep(device, ledger, fix, position, rhythm))
+        ? Taken.DROPPED
+        : hold(ledger, position, near, rhythm);
   }
 
   /// Until a device with no `seq` has an interval, positions are chained by arriving together. That

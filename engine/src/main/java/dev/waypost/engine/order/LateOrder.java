@@ -33,9 +33,19 @@ final class LateOrder {
   private static List<Run> sorted(Outage outage, Rhythm rhythm) {
     List<Run> runs = outage.late.all();
     Run to = requireNonNull(outage.to);
-    return runs.size() > 1 && outage.late.areFew()
+    return runs.size() > 1 && outage.late.areFew() && !rises(outage, rhythm)
         ? Placement.between(outage.from, runs, to, new Costs(rhythm, null, false, 0))
         : runs;
+  }
+
+  /// Whether numbers and times rise from one end of the outage to the other, which leaves no other
+  /// order to look for.
+  static boolean rises(Outage outage, Rhythm rhythm) {
+    List<Run> runs = outage.late.all();
+    runs.add(requireNonNull(outage.to));
+    return rhythm.rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION)
+        && (outage.from == null || SoundPast.precedes(outage.from, runs.getFirst()))
+        && SoundPast.rise(runs);
   }
 
   /// Whether the runs are few, and reach both ends of the outage.

@@ -356,6 +356,7 @@ public final class LateVisits implements Timeline.OutageListener {
   }
 
   private boolean readAfresh(Device device, Outage outage, long now) {
+    new Weave(world, device).joinLate(outage);
     Tangle.undo(world, device, outage);
     world.meter.chargeWork(device, Effort.ofOrdering(outage.late));
     outage.reading = LateOrder.begin(outage, Habits.rhythm(device), world.version, world.spill);

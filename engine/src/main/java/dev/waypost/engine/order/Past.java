@@ -42,10 +42,12 @@ final class Past {
 
   private final World world;
   private final LateVisits lateVisits;
+  final Latecomers latecomers;
 
   Past(World world, LateVisits lateVisits) {
     this.world = world;
     this.lateVisits = lateVisits;
+    latecomers = new Latecomers(world, this);
   }
 
   Costs costs(Device device, Ledger ledger) {
@@ -112,6 +114,7 @@ final class Past {
     long unsettledAt = Math.min(ledger.unsettledAt, now);
     ledger.unsettledAt = Limits.NEVER;
     boolean combed = false;
+    boolean woven = false;
     for (boolean first = true; ; first = false) {
       ledger.letGoAt = Limits.NEVER;
       ledger.mayBeLate = false;
@@ -122,14 +125,19 @@ final class Past {
       Costs costs = costs(device, ledger);
       boolean doubted = Doubts.areInDoubt(ledger, runs, costs.rhythm());
       boolean mayGoOn = arriving != null && now < unsettledAt + Limits.SMALL_GAP_WAIT_MILLIS;
+      boolean rise = SoundPast.isFollowedBy(ledger, runs, costs);
+      // Once its request has ended, places cast no doubt on a counter.
       boolean plain =
-          !doubted && (arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs));
+          doubted
+              ? rise && !mayGoOn && !runs.getFirst().byTime && !Vetting.hasHadFault(ledger, costs)
+              : rise || arePlain(ledger.front(), runs, costs) || areAllPlain(ledger, costs);
       if (!plain
           && world.has(Provision.A_WILD_FRONT_IS_FORGOTTEN_FIRST)
           && WildTimes.forgetFront(ledger, costs)) {
         continue;
       }
-      if (LiveOrder.mayHold(world, ledger) && (!plain || costs.leavesOurTime(ledger.held.last()))) {
+      if (LiveOrder.mayHold(world, ledger)
+          && (!(plain || rise) || costs.leavesOurTime(ledger.held.last()))) {
         List<Run> live = lineUpLive(device, ledger, now, mayGoOn ? arriving : null, costs);
         if (live != null) {
           return live;
@@ -140,6 +148,12 @@ final class Past {
           leaveUnsettled(ledger, unsettledAt, now);
         }
         return runs;
+      }
+      if (!mayGoOn && !woven) {
+        woven = true;
+        if (new Weave(world, device).joinHeld(ledger, costs.rhythm())) {
+          continue;
+        }
       }
       if (arriving == runs.getFirst() && takeIfStraggler(device, ledger, runs.getFirst())) {
         continue;
@@ -227,7 +241,10 @@ final class Past {
               : List.of();
       List<Run> others = runs.stream().filter(run -> !strays.contains(run)).toList();
       List<Run> onward =
-          trusting ? Strays.withoutThePast(ledger.front(), others, costs) : List.of();
+          trusting
+              ? Strays.withoutThePast(
+                  ledger.front(), Latecomers.without(ledger, others, costs), costs)
+              : List.of();
       if (!onward.isEmpty()
           && (StatedOrder.holds(ledger, onward, costs)
               || (now < ledger.filledAt + device.operator().outageWaitMillis
@@ -777,11 +794,12 @@ final class Past {
   }
 
   /// When a run that is not ahead has stopped growing.
-  private static long endOf(Device device, Run run) {
+  private long endOf(Device device, Run run) {
     // With no `seq`, these may be the first batch by a new clock, and the next takes as long.
     int turns = Math.max(Limits.QUIET_INTERVALS, run.byTime && run.seen ? run.size + 1 : 0);
     long turnsMillis =
         run.size < Patience.RELAPSE_POSITIONS
+                && !Latecomers.cameOutOfTurn(device.ledger(), run, costs(device, device.ledger()))
             ? Math.min(turns * device.usualIntervalMillis(), Limits.DAY)
             : 0;
     return run.arrivedAt + Math.max(Limits.OUTAGE_WAIT_MILLIS, turnsMillis);
@@ -789,18 +807,30 @@ final class Past {
 
   /// A run goes to the hole that its own times and places fit, even if another was found likelier.
   private void takeLate(Device device, Ledger ledger, Run run, Slot found) {
+    if (latecomers.takeIfScattered(device, ledger, run)) {
+      return;
+    }
+    SoundPast sound = SoundPast.of(ledger, costs(device, ledger).rhythm());
+    Slot stated = sound == null || run.contradicts ? null : sound.holeOf(run);
     Slot own =
         world.has(Provision.STATED_ORDER_IS_KEPT)
             ? Stragglers.holeOf(ledger, run, costs(device, ledger))
             : null;
-    Slot hole = own == null ? found : own;
-    new Guesswork(world).checkLate(device, ledger, run, hole.before, requireNonNull(hole.after));
+    Slot hole = stated != null ? stated : own == null ? found : own;
+    if (stated == null) {
+      new Guesswork(world).checkLate(device, ledger, run, hole.before, requireNonNull(hole.after));
+    }
     ledger.unheard.endAt(run);
-    unlearnStep(device, run, hole);
     if (run.follows != Run.NOWHERE && !isPlain(hole, costs(device, ledger))) {
       ledger.wary = Recent.MOST; // Only their hashes would show copies of these.
     }
     withdraw(device, ledger, run);
+    putInHole(device, ledger, run, hole);
+  }
+
+  /// Counts a run that is no longer held as late, and keeps it if its hole is remembered.
+  void putInHole(Device device, Ledger ledger, Run run, Slot hole) {
+    unlearnStep(device, run, hole);
     countLate(device, run);
     if (!lateVisits.collect(device, run, hole.before, requireNonNull(hole.after))) {
       spend(ledger, run);
@@ -877,6 +907,7 @@ final class Past {
         near = near.only(late -> !late.isLone());
       }
       if (hasLedUpTo(near.below(), outage.to, position)
+          || (!near.isEmpty() && liesBeyond(device, outage, position, rhythm))
           || (!near.isEmpty() && fitsAnotherHole(device, outage, position))) {
         continue;
       }
@@ -891,6 +922,17 @@ final class Past {
       }
     }
     return false;
+  }
+
+  /// Whether a [SoundPast] has a position outside the hole of an outage.
+  private static boolean liesBeyond(Device device, Outage outage, Run position, Rhythm rhythm) {
+    SoundPast sound = SoundPast.of(device.ledger(), rhythm);
+    if (sound == null
+        || !(sound.hasRoomFor(position) || SoundPast.precedes(sound.front(), position))) {
+      return false;
+    }
+    Slot hole = sound.holeOf(position);
+    return hole == null || serialOf(hole) != outage.serial;
   }
 
   /// Gaps in a row lengthen the usual interval, so a position with no `seq` can seem to follow on

@@ -9,6 +9,7 @@ import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Link;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
+import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   /// So many show that positions which seem old are new.
   static final int RELAPSE_POSITIONS = 5;
+
+  /// A backlog with fewer between its gaps is not nearly whole.
+  private static final int POSITIONS_PER_LOSS = 4;
 
   /// Whether the run is believed. `last` says that no more positions will come.
   boolean isProven(Run front, Link link, boolean last) {
@@ -65,7 +69,10 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     return costs.runsAhead(front, next)
         || (link.stepMillis() > wildMillis
             && next.lastTurn < front.lastTurn
-            && !costs.isCurrent(next));
+            && !costs.isCurrent(next)
+            && !(Pace.isOurs(next.pace, Limits.CLOCK_TOLERANCE_MILLIS)
+                && costs.hasArrivals()
+                && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION)));
   }
 
   private boolean beginsCount(Run front, Link link) {
@@ -166,8 +173,25 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   boolean isLoss(Run front, Link link) {
     Run next = line.getFirst();
     return next.gap.isLoss(link)
+        && (!device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION) || isPassedOver(ledger, next))
         && !holdsAnyBetween(front, next)
         && (!next.byTime || onlyGapsPart(front, ledger.nearest()));
+  }
+
+  /// Whether one request went straight past the gap before a run, in a backlog that is nearly
+  /// whole. Otherwise the backlog may be coming in parts, of which another has what is missing.
+  static boolean isPassedOver(Ledger ledger, Run run) {
+    Runs held = ledger.held;
+    return run.gap.has(Gap.TOGETHER)
+        && held.positions() - held.last().size >= POSITIONS_PER_LOSS * (held.count() - 1L);
+  }
+
+  /// Whether more positions in the held runs could shorten the wait of the first.
+  static boolean mayProveLoss(Device device, Ledger ledger) {
+    return !ledger.held.isEmpty()
+        && ledger.held.first().gap.has(Gap.TOGETHER)
+        && !isPassedOver(ledger, ledger.held.first())
+        && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
   }
 
   /// A search may leave such a run out of the line for a moment.

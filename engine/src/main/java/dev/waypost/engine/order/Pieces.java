@@ -42,6 +42,7 @@ final class Pieces {
     Run position = Front.runOf(device, fix, fix.serial);
     position.epoch = run.epoch;
     position.seen = run.seen;
+    position.contradicts = run.contradicts;
     position.loose = run.loose;
     position.reported = run.reported;
     position.lookedUp = run.lookedUp;

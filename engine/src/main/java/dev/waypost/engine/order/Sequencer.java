@@ -555,10 +555,15 @@ public final class Sequencer {
             : Awaited.SMALL_GAP;
     return Math.max(
         Math.max(patience.deadline(last, link), patience.deadlineWithin()),
-        inquiries.deadline(device, ledger, next, costs));
+        Math.max(
+            inquiries.deadline(device, ledger, next, costs),
+            past.latecomers.deadline(device, ledger, line)));
   }
 
   private void release(Device device, Ledger ledger, List<Run> line, boolean sound) {
+    if (past.latecomers.takeUnproven(device, ledger, line)) {
+      return;
+    }
     Run last = ledger.front();
     Run next = line.getFirst();
     Costs costs = past.costs(device, ledger);

@@ -227,7 +227,14 @@ final class StatedOrder {
             .noneMatch(
                 i ->
                     cutsIn(track.get(i - 2), track.get(i - 1), track.get(i))
-                        && !isGlitchOfBatch(track, i - 1, rhythm));
+                        && !isGlitchOfBatch(track, i - 1, rhythm)
+                        && !hadTimeToTurn(track.get(i - 2), track.get(i), rhythm));
+  }
+
+  /// Whether two positions are so far apart in time that one between them can lie anywhere.
+  private static boolean hadTimeToTurn(Run before, Run after, Rhythm rhythm) {
+    return after.fromMillis - before.toMillis > 2 * Limits.CROSSING_SPAN_MILLIS
+        && rhythm.rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
   }
 
   /// Whether a position is on the beat of both its neighbours, and came in one request with others.
@@ -284,7 +291,7 @@ final class StatedOrder {
     return false;
   }
 
-  private static List<Run> positionsOf(Run run) {
+  static List<Run> positionsOf(Run run) {
     List<Run> positions = new ArrayList<>();
     requireNonNull(run.rows)
         .copy(Spill.HEAP)
@@ -315,7 +322,7 @@ final class StatedOrder {
                 * (1 / fromSeconds + 1 / toSeconds);
   }
 
-  private static boolean canBeDriven(List<Run> track, Rhythm rhythm) {
+  static boolean canBeDriven(List<Run> track, Rhythm rhythm) {
     Shift velocity = null;
     double lastSeconds = 0;
     for (int i = 1; i < track.size(); i++) {

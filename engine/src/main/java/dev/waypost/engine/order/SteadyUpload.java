@@ -110,7 +110,8 @@ final class SteadyUpload {
     if (!device.has(Device.GAPS)
         || device.ledger() != own
         || !own.held.areFew()
-        || Bundles.areHeld(own)) {
+        || Bundles.areHeld(own)
+        || Patience.mayProveLoss(device, own)) {
 
       return null;
     }

@@ -92,7 +92,8 @@ final class Tangle {
       Tangle tangle = new Tangle(world, device, device.ledger());
       List<Run> runs = outage.late.outermost(null);
       runs.add(outage.to);
-      if (!Past.arePlain(outage.from, runs, tangle.costs)) {
+      if (!Past.arePlain(outage.from, runs, tangle.costs)
+          && !LateOrder.rises(outage, tangle.costs.rhythm())) {
         tangle.undo(List.of(outage.from, outage.to), List.of(outage.late));
       }
     }

@@ -212,6 +212,7 @@ final class Upload {
     return (ledger.awaited == Awaited.OUTAGE || ledger.awaited == Awaited.SMALL_GAP)
         && ledger.deadline > device.now()
         && ledger.isCalm()
+        && !Patience.mayProveLoss(device, ledger)
         && ledger.held.count() <= MOST_RUNS
         && (!device.has(Device.OUTAGES) || device.outages().active.isEmpty());
   }

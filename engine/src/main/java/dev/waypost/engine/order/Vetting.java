@@ -12,6 +12,7 @@ import dev.waypost.engine.sequence.Ledger;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.state.Device;
+import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
@@ -311,6 +312,7 @@ final class Vetting {
         asked.size(),
         byNumber ? Math.max(1, device.ledger().stride()) : device.usualIntervalMillis(),
         byNumber,
+        doubted.first().byTime && SoundPast.of(device.ledger(), Habits.rhythm(device)) != null,
         asked);
   }
 
@@ -330,7 +332,17 @@ final class Vetting {
             fix ->
                 byNumber
                     ? new Sighting(fix.seq, fix.latE7, fix.lonE7, fix.wallMillis)
-                    : Inquiries.sightingOf(fix));
+                    : sightingOf(device, fix));
+  }
+
+  private static Sighting sightingOf(Device device, Fix fix) {
+    boolean counts = !fix.byTime && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
+    return new Sighting(
+        fix.timeMillis,
+        fix.latE7,
+        fix.lonE7,
+        fix.wallMillis,
+        counts ? Sighting.countOf(fix.seq) : Sighting.UNCOUNTED);
   }
 
   private static List<Sighting> byTime(Stream<Sighting> sightings) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Answers one [LookUp] from the saved positions that it is shown, in any order.
@@ -28,7 +29,15 @@ public final class Comparison {
     }
 
     boolean isGap(long intervalMillis) {
-      return to.timeMillis() - from.timeMillis() > intervalMillis * 3 / 2;
+      return millis() > intervalMillis * 3 / 2;
+    }
+
+    boolean takesAbout(long otherMillis) {
+      return Math.abs(otherMillis - millis()) <= millis() / 4;
+    }
+
+    long millis() {
+      return to.timeMillis() - from.timeMillis();
     }
   }
 
@@ -45,6 +54,9 @@ public final class Comparison {
 
   /// All of them, if each position is to have a [Verdict].
   private final NavigableMap<Long, List<Sighting>> all = new TreeMap<>();
+
+  /// Too many of the held ones lie off the way for the device to have turned round at each.
+  private boolean areMostlyOff;
 
   public Comparison(LookUp lookUp) {
     this.lookUp = lookUp;
@@ -83,6 +95,9 @@ public final class Comparison {
   ///
   /// @param keptSinceMillis whatever came before this may have been dropped
   public Recall answer(long keptSinceMillis) {
+    long off =
+        lookUp.held().stream().filter(one -> isOffBeatenWay(stepAt(others, one), one)).count();
+    areMostlyOff = off > Math.max(Limits.RESET_POSITIONS, held.size() / 2);
     List<Sighting> away = lookUp.held().stream().filter(this::isElsewhere).toList();
     boolean strays = away.size() >= Limits.RESET_POSITIONS;
     Long lastCopy = copyTimes.lower(strays ? away.getFirst().timeMillis() : Long.MAX_VALUE);
@@ -98,8 +113,7 @@ public final class Comparison {
         lookUp.run(),
         lookUp.size(),
         away.isEmpty() && fillOneGap() ? lookUp.held().getLast().timeMillis() : lastCopyMillis,
-        strays
-            || (isOfFew() && lookUp.held().stream().allMatch(one -> verdictOn(one) == Verdict.NEW)),
+        strays || (isOfFew() && areAllNew()),
         lookUp.isOfEach() ? verdicts(keptSinceMillis) : List.of());
   }
 
@@ -117,7 +131,20 @@ public final class Comparison {
     return lookUp.size() < Limits.RESET_POSITIONS;
   }
 
+  /// One contradiction is enough for those that come with it.
+  private boolean areAllNew() {
+    return lookUp.held().stream().allMatch(one -> likelyVerdictOn(one) == Verdict.NEW)
+        && !lookUp.held().stream().allMatch(this::hasRoomFor);
+  }
+
   private Verdict verdictOn(Sighting one) {
+    Verdict verdict = likelyVerdictOn(one);
+    return verdict == Verdict.NEW && (fillsGapInCount(one) || hasRoomFor(one))
+        ? Verdict.ABSENT
+        : verdict;
+  }
+
+  private Verdict likelyVerdictOn(Sighting one) {
     long millis = one.timeMillis();
     long reachMillis = lookUp.reachMillis();
     Step step = stepAt(former, one);
@@ -132,19 +159,28 @@ public final class Comparison {
     return verdict == Verdict.NEW && fillsGapOfOneClock(one) ? Verdict.ABSENT : verdict;
   }
 
+  /// Whether the saved track lacks a position's number, just where its time puts it.
+  private boolean fillsGapInCount(Sighting one) {
+    return one.count() != Sighting.UNCOUNTED && earlierNear(one).allMatch(one::agreesWith);
+  }
+
+  /// The saved positions that bear on one, and had come before it.
+  private Stream<Sighting> earlierNear(Sighting one) {
+    long reachMillis = lookUp.reachMillis();
+    return all
+        .subMap(one.timeMillis() - reachMillis, true, one.timeMillis() + reachMillis, true)
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .filter(saved -> saved.cameBefore(one) && !isAsked(saved));
+  }
+
   /// Whether a clock has passed a position's time more than once, and one of those passes lacks it.
   /// The others then lie elsewhere, and show nothing. Passes are told apart by when they came.
   private boolean fillsGapOfOneClock(Sighting one) {
     long reachMillis = lookUp.reachMillis();
     List<Sighting> near =
-        all
-            .subMap(one.timeMillis() - reachMillis, true, one.timeMillis() + reachMillis, true)
-            .values()
-            .stream()
-            .flatMap(List::stream)
-            .filter(saved -> saved.cameBefore(one) && !isAsked(saved))
-            .sorted(Comparator.comparingLong(Sighting::arrivalMillis))
-            .toList();
+        earlierNear(one).sorted(Comparator.comparingLong(Sighting::arrivalMillis)).toList();
     List<NavigableMap<Long, Sighting>> passes = new ArrayList<>();
     for (int i = 0; i < near.size(); i++) {
       if (i == 0 || near.get(i).arrivalMillis() - near.get(i - 1).arrivalMillis() > reachMillis) {
@@ -176,8 +212,40 @@ public final class Comparison {
   private boolean isElsewhere(Sighting one) {
     Step step = stepAt(others, one);
     return step != null
-        && one.isFarFrom(step.from, step.to)
-        && !copyTimes.contains(one.timeMillis());
+        && !copyTimes.contains(one.timeMillis())
+        && (lookUp.needsContradiction()
+            ? contradicts(step, one)
+            : one.isFarFrom(step.from, step.to));
+  }
+
+  /// Whether a position that was to need a contradiction has none.
+  private boolean hasRoomFor(Sighting one) {
+    Step step = stepAt(others, one);
+    return lookUp.needsContradiction() && step != null && !contradicts(step, one);
+  }
+
+  /// Whether a device with a sound clock cannot have taken a position within a step. It can turn
+  /// round between any two, but a steady beat leaves room only for every second one to be lost.
+  private boolean contradicts(Step step, Sighting one) {
+    return step.millis() == 0
+        || one.isTooFarFrom(step.from)
+        || one.isTooFarFrom(step.to)
+        || (isOffBeatenWay(step, one)
+            && (areMostlyOff || !step.takesAbout(2 * (one.timeMillis() - step.from.timeMillis()))));
+  }
+
+  private boolean isOffBeatenWay(@Nullable Step step, Sighting one) {
+    return step != null && one.isOffTheWay(step.from, step.to) && isOnBeat(step);
+  }
+
+  private boolean isOnBeat(Step step) {
+    long fromMillis = step.from.timeMillis();
+    long toMillis = step.to.timeMillis();
+    Long before = others.lowerKey(fromMillis);
+    Long after = others.higherKey(toMillis);
+    return !step.isGap(lookUp.intervalMillis())
+        && (before == null || step.takesAbout(fromMillis - before))
+        && (after == null || step.takesAbout(after - toMillis));
   }
 
   /// A part of a run that does says nothing of the rest.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// Stands in for the archive where there is none, as for a file. It keeps every position as it
 /// came, in pages that go to a [Spill]. Each leads to the one before it of the same device.
 public final class KeptTracks {
-  // The words of a position.
+  // The words of a position. The first also has its count, in its low bits.
   private static final int PREVIOUS = 0;
   private static final int TIME = 1;
   private static final int PLACE = 2;
@@ -63,7 +63,8 @@ public final class KeptTracks {
             withRoom(trackOf(rows.tableHash(row), byNumber)),
             byNumber ? rows.seq(row) : rows.timeMillis(row),
             place,
-            arrivalMillis);
+            arrivalMillis,
+            Sighting.countOf(rows.seq(row)));
       }
     }
   }
@@ -73,9 +74,9 @@ public final class KeptTracks {
     return byNumber ? ~device : device;
   }
 
-  private void add(Stretch stretch, long millis, long place, long arrivalMillis) {
+  private void add(Stretch stretch, long millis, long place, long arrivalMillis, int count) {
     long address = (long) pages.size() * PAGE_WORDS + lastPage.size();
-    lastPage.add(stretch.lastAddress);
+    lastPage.add(stretch.lastAddress << Sighting.COUNT_BITS | (count + 1));
     lastPage.add(millis);
     lastPage.add(place);
     lastPage.add(arrivalMillis);
@@ -118,9 +119,11 @@ public final class KeptTracks {
     long at = stretch.lastAddress;
     for (int i = 0; i < stretch.size; i++) {
       long place = word(at + PLACE);
+      int count = (int) (word(at + PREVIOUS) % (1 << Sighting.COUNT_BITS)) - 1;
       into.add(
-          new Sighting(word(at + TIME), Halves.high(place), Halves.low(place), word(at + ARRIVAL)));
-      at = word(at + PREVIOUS);
+          new Sighting(
+              word(at + TIME), Halves.high(place), Halves.low(place), word(at + ARRIVAL), count));
+      at = word(at + PREVIOUS) >>> Sighting.COUNT_BITS;
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 /// @param intervalMillis the device's usual one, or 0
 /// @param byNumber they have no times, so their numbers stand in for those, here and in each
 ///   [Sighting]. Their originals came after `originalsSinceMillis`
+/// @param needsContradiction a position that only lies off the way shows no other clock
 /// @param held in the order of their times, and at least one
 public record LookUp(
     String operator,
@@ -24,6 +25,7 @@ public record LookUp(
     int size,
     long intervalMillis,
     boolean byNumber,
+    boolean needsContradiction,
     List<Sighting> held) {
   /// So many are looked up at once: over an hour's, at one a second.
   public static final int MOST_POSITIONS = 4_096;

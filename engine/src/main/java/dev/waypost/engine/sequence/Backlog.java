@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Positions of one device that are not yet judged. They are appended in any order, as differences,
@@ -101,6 +103,28 @@ public final class Backlog {
     return block != null
         ? Fix.readFrom(new ByteReader(block.bytes.open()))
         : tail == null ? null : tail.first;
+  }
+
+  /// Whether it is known to hold a position with the `seq`, time and place of another. Only the
+  /// likeliest blocks are opened, which will do unless its positions came in disorder.
+  public boolean hasCopyOf(Fix fix) {
+    Block nearest = null;
+    Block next = null;
+    for (Block block : blocks) {
+      if (block.lowest.seq() <= fix.seq && (next == null || Block.ORDER.compare(block, next) > 0)) {
+        boolean isNearer = nearest == null || Block.ORDER.compare(block, nearest) > 0;
+        next = isNearer ? nearest : block;
+        nearest = isNearer ? block : nearest;
+      }
+    }
+    var spare = new SpareFixes();
+    long hash = Recent.hash(fix);
+    return Stream.concat(
+            Stream.of(nearest, next)
+                .filter(Objects::nonNull)
+                .map(block -> decode(block.bytes.open(), spare)),
+            Stream.ofNullable(tail).map(open -> open.decode(spare)))
+        .anyMatch(fixes -> fixes.stream().anyMatch(held -> Recent.hash(held) == hash));
   }
 
   /// An estimate.

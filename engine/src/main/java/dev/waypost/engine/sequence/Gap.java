@@ -19,6 +19,9 @@ public record Gap(Kind kind, long openedAt, boolean behindBacklog, int sides, lo
   /// Both, as neighbouring rows of one upload.
   public static final int TOGETHER = BELOW | ABOVE | 4;
 
+  /// Our clock saw time pass for all the numbers in it, which matters where there are no times.
+  public static final int WATCHED = 8;
+
   private static final int SIDES_SHIFT = 3;
 
   public enum Kind {
@@ -55,7 +58,12 @@ public record Gap(Kind kind, long openedAt, boolean behindBacklog, int sides, lo
 
   /// What is left of it once a backlog has brought the position on one side, or both [#TOGETHER].
   public Gap narrowed(int side, long arrivedAt) {
-    return new Gap(kind, openedAt, behindBacklog, (sides & (BELOW | ABOVE)) | side, arrivedAt);
+    return new Gap(
+        kind, openedAt, behindBacklog, (sides & (BELOW | ABOVE | WATCHED)) | side, arrivedAt);
+  }
+
+  public Gap watched() {
+    return new Gap(kind, openedAt, behindBacklog, sides | WATCHED, narrowedAt);
   }
 
   public boolean has(int side) {

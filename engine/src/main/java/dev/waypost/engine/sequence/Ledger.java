@@ -190,6 +190,14 @@ public final class Ledger {
     return steps == EVEN_STEPS ? step : 0;
   }
 
+  /// The highest held number, if our clock saw time for the gap before it. A backlog that comes at
+  /// once has then made no leap.
+  public long reachedSeq() {
+    return !held.isEmpty() && held.last().gap.has(Gap.WATCHED)
+        ? held.last().lastSeq
+        : Long.MIN_VALUE;
+  }
+
   /// How long its device took over the positions that came at one moment, and are not yet judged.
   public long storedMillis(long arrivedAt) {
     List<Run> runs = nearest();

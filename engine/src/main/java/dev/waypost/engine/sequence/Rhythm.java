@@ -21,6 +21,7 @@ import dev.waypost.model.Rules;
 /// @param ignoresCounter whether the time has come to stand in for its counter
 /// @param restedUntilMillis the time of its last position if the usual interval may be that of a
 ///   rest, or else [Run#NO_TIME]
+/// @param reachedSeq with no times, a number that our clock saw it have time to count to
 /// @param rules those that it is judged by
 public record Rhythm(
     long intervalMillis,
@@ -30,6 +31,7 @@ public record Rhythm(
     long stride,
     boolean ignoresCounter,
     long restedUntilMillis,
+    long reachedSeq,
     Rules rules) {
   /// How far a counter may jump that is not steady, besides a step each millisecond.
   public static final long SPARSE_JUMP = 1 << 20;
@@ -57,6 +59,7 @@ public record Rhythm(
         stride,
         ignoresCounter,
         restedUntilMillis,
+        reachedSeq,
         rules);
   }
 
@@ -83,7 +86,12 @@ public record Rhythm(
                   && missingIn(spanMillis) == 0
                   && isWiderThanBoth(before, after));
       return counted(
-          leaps ? Kind.LEAPS : Kind.COUNTS_ON, skipped, before, after, stepMillis, spanMillis);
+          leaps && after.firstSeq > reachedSeq ? Kind.LEAPS : Kind.COUNTS_ON,
+          skipped,
+          before,
+          after,
+          stepMillis,
+          spanMillis);
     }
     long wrapped = declared ? -1 : skippedInWrap(before.lastSeq, after.firstSeq, elapsedMillis);
     if (wrapped >= 0 && (stepMillis >= 0 || wrapped <= SMALL_GAP_POSITIONS)) {

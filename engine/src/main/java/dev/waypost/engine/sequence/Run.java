@@ -30,6 +30,7 @@ public final class Run {
   // Flags as they are saved. Rules before version 7 set only the first.
   private static final int HAS_ROWS = 1;
   private static final int HAS_GAPS = 2;
+  private static final int CONTRADICTS = 4;
 
   /// The sender's, or [dev.waypost.model.Position#ABSENT], which matches any.
   public long epoch = ABSENT;
@@ -61,6 +62,9 @@ public final class Run {
 
   /// Each of its positions may be a copy of one that came before.
   public boolean seen;
+
+  /// A look-up has found that a saved position contradicts one of its own.
+  public boolean contradicts;
 
   /// A look-up has found that the track of its times is no longer kept.
   public boolean untracked;
@@ -351,6 +355,7 @@ public final class Run {
     hiddenGapAt = rows == null ? Limits.LONG_AGO : Math.max(hiddenGapAt, other.hiddenGapAt);
     within = rows == null ? null : Gap.longerOf(within, other.within);
     seen &= other.seen;
+    contradicts |= other.contradicts;
     reported &= other.reported;
     lookedUp = Math.max(lookedUp, other.lookedUp);
     long ownMillis = intervalMillis();
@@ -446,7 +451,10 @@ public final class Run {
     if (mayHideGap()) {
       out.bytes.signed(arrivedAt - hiddenGapAt);
     }
-    out.bytes.u8((rows == null ? 0 : HAS_ROWS) | (within == null ? 0 : HAS_GAPS));
+    out.bytes.u8(
+        (rows == null ? 0 : HAS_ROWS)
+            | (within == null ? 0 : HAS_GAPS)
+            | (contradicts ? CONTRADICTS : 0));
     if (rows != null) {
       rows.writeTo(out);
     }
@@ -492,6 +500,7 @@ public final class Run {
     run.hiddenGapAt = (flags & 64) == 0 ? Limits.LONG_AGO : run.arrivedAt - bytes.signed();
     int parts = bytes.u8();
     run.rows = (parts & HAS_ROWS) == 0 ? null : Backlog.readFrom(in);
+    run.contradicts = (parts & CONTRADICTS) != 0;
     run.within = (parts & HAS_GAPS) == 0 ? null : Gap.readFrom(bytes);
     return run;
   }

@@ -22,15 +22,16 @@ public final class Habits {
 
   /// What the judged positions have shown.
   public static Rhythm rhythm(Device device) {
-    return rhythm(device, 0, false);
+    return rhythm(device, 0, false, Long.MIN_VALUE);
   }
 
   /// The same with what the held ones show, which may change waits but no alert.
   public static Rhythm rhythm(Device device, Ledger ledger) {
-    return rhythm(device, ledger.heldIntervalMillis, ledger.skips == HABITUAL_SKIPS);
+    return rhythm(
+        device, ledger.heldIntervalMillis, ledger.skips == HABITUAL_SKIPS, ledger.reachedSeq());
   }
 
-  private static Rhythm rhythm(Device device, long heldMillis, boolean skipping) {
+  private static Rhythm rhythm(Device device, long heldMillis, boolean skipping, long reachedSeq) {
     long usualMillis = device.usualIntervalMillis();
     usualMillis = usualMillis > 0 ? usualMillis : heldMillis;
     boolean skips = skipping || skips(device);
@@ -44,6 +45,7 @@ public final class Habits {
         (skips || device.has(Device.BY_TIME)) && hasRested(device)
             ? device.timeMillis()
             : Run.NO_TIME,
+        reachedSeq,
         device.rules());
   }
 
