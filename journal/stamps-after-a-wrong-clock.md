@@ -39,7 +39,8 @@ A clock that is put right looks like one that has just gone wrong backwards. Bot
 
 - What came while the clocks were wrong keeps its wrong `received_at`.
 - An erasure that was ordered ahead counts as given when its shard first logged by the right time. So it also drops the positions that its device took between the two, if they come later.
-- While the clocks are wrongly behind, a late copy of an erased position is saved if it is timed after the moment to which they were set back. It is hidden again once they are right, but stays in the files.
+- While the clocks are wrongly behind, a late copy of an erased position is saved if it is timed between the moment to which they were set back and two hours past their present. It is hidden again once they are right, but stays in the files. After an order by a clock that was ahead, a live position is the same input, and must be kept.
+- [An erasure that is ordered while the clocks are behind](bugs/erasure-by-a-slow-clock.md) keeps its early date.
 - A real outage of three quarters of the lead, during the lead, passes for an undoing. An erasure that was ordered by the wrong clock then reaches to the end of the outage.
 - Searches that need only a lower bound still take a time for a stamp. During a lead they read from the set-back on, which is more than they need.
 - The choice among followers goes by differences of stamps, and sees a hundredth of a lag during a lead. That costs only time.

@@ -13,7 +13,6 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.AlertCursor;
 import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
-import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.Position;
@@ -165,7 +164,7 @@ final class LoneShard implements Reviewer.Host {
             Map.of(),
             ended.judgedMillis(),
             StampClock.PLAIN,
-            ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
+            nowMillis);
     history().setErased(new Erased(List.of(logged)));
   }
 

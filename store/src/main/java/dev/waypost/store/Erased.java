@@ -30,7 +30,7 @@ public final class Erased {
   /// @param judgedMillis the time of the last position that the device had been judged by when its
   ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
   /// @param clock the shard's, when it logged the erasure
-  /// @param knownMillis see [ErasedPeriod]
+  /// @param givenMillis the order's own date, which may since have turned out to be ahead
   public record Logged(
       Erasure order,
       long stamp,
@@ -39,7 +39,7 @@ public final class Erased {
       Map<String, Long> ended,
       long judgedMillis,
       StampClock clock,
-      long knownMillis) {
+      long givenMillis) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
       this(
@@ -50,7 +50,7 @@ public final class Erased {
           Map.of(),
           Position.ABSENT,
           StampClock.PLAIN,
-          ErasedPeriod.loggedAt(order, stamp / 1000).knownMillis());
+          order.orderedMillis());
     }
 
     public boolean isHidden() {
@@ -74,7 +74,13 @@ public final class Erased {
     }
 
     public ErasedPeriod period() {
-      return new ErasedPeriod(order, knownMillis);
+      return new ErasedPeriod(
+          order, ErasedPeriod.loggedAt(given(), clock.millis(stamp)).knownMillis());
+    }
+
+    /// The order with its own date.
+    public Erasure given() {
+      return givenMillis == order.orderedMillis() ? order : order.orderedAt(givenMillis);
     }
 
     /// See [ErasedPeriod#covers].

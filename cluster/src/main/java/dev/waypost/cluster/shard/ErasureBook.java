@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
-import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
 import dev.waypost.model.Position;
 import dev.waypost.store.AlertPlace;
@@ -68,15 +67,17 @@ final class ErasureBook {
       return new Step(order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock);
     }
 
-    /// An order was given before any later set-back of the clocks.
+    /// An order that is dated ahead would drop positions that are yet to be taken. It was given
+    /// before it was logged, and before any later set-back of the clocks.
     Step datedBy(StampClock present) {
-      Erasure dated = order.orderedAt(present.correctedMillis(givenMillis, stamp));
+      boolean wasAhead =
+          order.takesRows()
+              && givenMillis > (clock.micros(stamp) + StampClock.TOLERATED_MICROS) / 1000
+              && present.setBacks().containsAll(clock.setBacks());
+      long millis = wasAhead ? clock.millis(stamp) : givenMillis;
+      Erasure dated = order.orderedAt(present.correctedMillis(millis, stamp));
       return new Step(
           dated, stamp, hiddenStamp, announced, judgedMillis, place, givenMillis, clock);
-    }
-
-    long knownMillis() {
-      return ErasedPeriod.loggedAt(order.orderedAt(givenMillis), clock.millis(stamp)).knownMillis();
     }
 
     private static Step fromBytes(byte[] note) {
@@ -200,7 +201,7 @@ final class ErasureBook {
         ended,
         step.judgedMillis,
         step.clock,
-        step.knownMillis());
+        step.givenMillis);
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

@@ -22,7 +22,6 @@ import dev.waypost.store.Correction;
 import dev.waypost.store.Erased;
 import dev.waypost.store.ErasedVisits;
 import dev.waypost.store.ShardHistory;
-import dev.waypost.store.StampClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,10 +89,7 @@ public final class ErasureNotes {
     for (Command command : entry.commands()) {
       switch (command) {
         case Command.Erase(Erasure order) when book.get(order.id()) == null ->
-            begin(
-                Step.first(noLaterThanNow(order, stamp, entry), stamp, history.clock()),
-                (CurrentEngine) engine,
-                dossiers);
+            begin(firstStep(order, stamp, entry), (CurrentEngine) engine, dossiers);
         case Command.EraseVisits visits -> announce(stamp, visits, alerts);
         case Command.RemoveVisits(String id, ErasedVisits.Page page) ->
             announce(stamp, id, page, dossiers, alerts);
@@ -111,14 +107,11 @@ public final class ErasureNotes {
     return isBetweenSteps ? arrivals.sift(all) : all;
   }
 
-  /// An order that a wrong clock has dated ahead would drop the positions that are yet to be taken.
-  private Erasure noLaterThanNow(Erasure order, long stamp, Entry entry) {
-    long micros = history.clock().micros(stamp);
+  private Step firstStep(Erasure order, long stamp, Entry entry) {
+    Step step = Step.first(order, stamp, history.clock());
     return entry.rules().has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM)
-            && order.takesRows()
-            && order.orderedMillis() > (micros + StampClock.TOLERATED_MICROS) / 1000
-        ? order.orderedAt(micros / 1000)
-        : order;
+        ? step.datedBy(history.clock())
+        : step;
   }
 
   /// To be called when the history has another clock.

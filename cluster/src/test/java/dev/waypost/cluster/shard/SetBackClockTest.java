@@ -10,6 +10,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.PositionArchive;
 import dev.waypost.store.Selection;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,11 +92,38 @@ class SetBackClockTest {
     shard.erase(order());
     leap(-ERROR);
     send(shard.nowMillis + ERROR);
+    send(erasedMillis - 2);
+    assertThat(receivedMillis()).hasSize(1);
     leap(ERROR);
 
     send(erasedMillis - 1);
 
     assertThat(receivedMillis()).hasSize(1);
+  }
+
+  @Test
+  void anOrderThatIsLoggedWhileTheyAreBehindKeepsItsDate() throws IOException {
+    Erasure order = order();
+    leap(-ERROR);
+    shard.erase(order);
+    leap(ERROR);
+
+    send(order.orderedMillis() - 1);
+
+    assertThat(receivedMillis()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("erasure-by-a-slow-clock")
+  void anOrderThatIsGivenWhileTheyAreBehindDropsLateCopies() throws IOException {
+    long erasedMillis = shard.nowMillis;
+    leap(-ERROR);
+    shard.erase(order());
+    leap(ERROR);
+
+    send(erasedMillis);
+
+    assertThat(receivedMillis()).isEmpty();
   }
 
   private void leap(long millis) throws IOException {
