@@ -43,6 +43,11 @@ public record Origin(long sender, int ageMillis, boolean backlog) {
         || ((int) (sender >> Integer.SIZE) == SOURCE_MARK && (sender & 1) == 0);
   }
 
+  /// Whether it is one sender, whose batches for a shard wait for each other.
+  public static boolean isNamed(long sender) {
+    return sender != ANONYMOUS && !isPool(sender);
+  }
+
   /// The same, for a sender that mixes operators, whether or not this batch does.
   public Origin ofGateway() {
     return sender == ANONYMOUS ? new Origin(UNNAMED_GATEWAY, ageMillis, backlog) : this;

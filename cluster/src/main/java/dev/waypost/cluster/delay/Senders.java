@@ -161,7 +161,7 @@ public final class Senders {
     }
 
     private boolean isNamed() {
-      return id != Origin.ANONYMOUS && !Origin.isPool(id);
+      return Origin.isNamed(id);
     }
 
     private boolean isGateway() {
@@ -517,7 +517,7 @@ public final class Senders {
   private Sender sender(long id, String operator, long nowNanos) {
     Sender sender = known.get(key(id, operator));
     if (sender == null) {
-      if (known.size() >= MAX_KNOWN && id != Origin.ANONYMOUS && !Origin.isPool(id)) {
+      if (known.size() >= MAX_KNOWN && Origin.isNamed(id)) {
         long unnamed = operator.equals(EVERYONE) ? Origin.UNNAMED_GATEWAY : Origin.ANONYMOUS;
         return sender(unnamed, operator, nowNanos);
       }

@@ -188,19 +188,19 @@ public final class Owner implements Ownership {
       }
       return saved;
     } catch (JobMemory.NoRoomException e) {
-      return refused(RefusedException.limited(e.refusal()), rows);
+      return refused(RefusedException.limited(e.refusal()), origin, rows);
     } catch (RefusedException e) {
-      return refused(e, rows);
+      return refused(e, origin, rows);
     } catch (NotLeaderException _) {
       return CompletableFuture.failedFuture(RefusedException.notOwner(range));
     }
   }
 
-  private CompletableFuture<Void> refused(RefusedException refusal, byte[] rows) {
+  private CompletableFuture<Void> refused(RefusedException refusal, Origin origin, byte[] rows) {
     owners.refused(refusal.reason());
     if (!refusal.rows().isEmpty()) {
       try {
-        refusals.onRefused(rows, shard.engine());
+        refusals.onRefused(origin, rows, shard.engine(), owners.rules());
       } catch (NotLeaderException _) {
         // The change of owner counts as an outage.
       }

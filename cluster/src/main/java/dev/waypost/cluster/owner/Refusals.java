@@ -3,7 +3,10 @@ package dev.waypost.cluster.owner;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.engine.ShardEngine;
 import dev.waypost.engine.tick.Tick;
+import dev.waypost.model.Origin;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Provision;
+import dev.waypost.model.Rules;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -14,7 +17,13 @@ final class Refusals {
   private final Set<String> unlogged = new HashSet<>();
 
   /// A batch was refused whole, with the rows of devices that are not its cause.
-  void onRefused(byte[] rows, ShardEngine engine) {
+  ///
+  /// One that a node has merged from many requests says nothing, since the node sends the others
+  /// again at once. Under rules that let it, that node reports whom the refusal holds up.
+  void onRefused(Origin origin, byte[] rows, ShardEngine engine, Rules rules) {
+    if (!Origin.isNamed(origin.sender()) && rules.has(Provision.OUR_DELAYS_CHANGE_NO_ALERT)) {
+      return;
+    }
     Set<String> operators = new HashSet<>();
     for (PositionCursor row = PositionCursor.over(rows); row.next(); ) {
       if (engine.knows(rows, row.offset())) {

@@ -16,6 +16,7 @@ import dev.waypost.model.PositionCursor;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
+import dev.waypost.server.ingest.SeenDevices;
 import dev.waypost.server.problem.Problem;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.Context;
@@ -306,6 +307,10 @@ final class Session {
             ? granted.arrived(counted)
             : service.credit().take(counted, rows.length + OVERHEAD_BYTES);
     held.from(gateway, Math.max(0, ageMillis - waitedMillis));
+    if (!Origin.isNamed(origin.sender())
+        && new SeenDevices().add(PositionCursor.over(rows)).areSeveral()) {
+      held.withQueue();
+    }
     int spacingMillis = spacing.millisAfter(rows.length, nowMillis());
     if (batch.sentMillis() == 0) { // Nothing would show how long its batches had lain.
       reader.hurry(Duration.ZERO);
