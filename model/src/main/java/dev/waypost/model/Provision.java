@@ -265,7 +265,8 @@ public enum Provision {
   HELD_POSITIONS_ARE_BOUNDED(Rules.V7),
 
   /// Every visit that a late backlog leaves open is ended once its device has left the zone, and
-  /// one that the record already has is not listed again.
+  /// one that the record already has is not listed again. One that an erasure leaves undecided is
+  /// named.
   LATE_VISITS_ARE_DECIDED_ONCE(Rules.V7),
 
   /// The log tells an outage from a slow save, and every shard hears of refusals for a limit.

@@ -23,9 +23,10 @@ final class ArrivalClock {
   private static final int IMPOSSIBLE = -100;
 
   /// @param before the live position that begins its gap
+  /// @param after the one that ends it
   /// @param millis when it would have come
   /// @param isGuess whether it fits elsewhere as well
-  record Place(SavedRow before, long millis, boolean isGuess) {}
+  record Place(SavedRow before, SavedRow after, long millis, boolean isGuess) {}
 
   /// A way to fit a chain, which is a backlog's positions that follow each other, into a gap.
   ///
@@ -66,8 +67,8 @@ final class ArrivalClock {
     return !live.isEmpty() && leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS;
   }
 
-  /// The steps that a track may not show once it is sorted by time: one back into a sleep, and one
-  /// amid a backlog.
+  /// The steps that a track may not show once it is sorted by time: one back into a sleep, one amid
+  /// a backlog, and one that takes a backlog's times out of its gap.
   List<Fault> faults() {
     List<Fault> faults = new ArrayList<>();
     for (int i = 1; i < live.size(); i++) {
@@ -88,6 +89,12 @@ final class ArrivalClock {
       LongSummaryStatistics times =
           filling.stream().mapToLong(each -> each.getKey().timeMillis()).summaryStatistics();
       if (leads.getMax() - leads.getMin() > Limits.CLOCK_TOLERANCE_MILLIS) {
+        faults.add(new Fault(times.getMin(), times.getMax()));
+      }
+      Place gap = filling.getFirst().getValue();
+      if (times.getMin() <= gap.before.timeMillis() || times.getMax() >= gap.after.timeMillis()) {
+        times.accept(gap.before.timeMillis());
+        times.accept(gap.after.timeMillis());
         faults.add(new Fault(times.getMin(), times.getMax()));
       }
     }
@@ -125,7 +132,8 @@ final class ArrivalClock {
       List<Fit> best = best(fits.get(i), up.get(i), down.get(i));
       Fit fit = best.getFirst();
       for (SavedRow row : fit.chain) {
-        places.put(row, new Place(fit.gap.before, fit.millisOf(row), best.size() > 1));
+        places.put(
+            row, new Place(fit.gap.before, fit.gap.after, fit.millisOf(row), best.size() > 1));
       }
     }
     return places;

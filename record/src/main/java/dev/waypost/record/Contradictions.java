@@ -47,11 +47,13 @@ final class Contradictions {
                     && suspected.fromMillis() <= each.toMillis());
   }
 
+  /// A counter orders positions that share a time, as heartbeats and whole minutes do.
   private static boolean leadsUpTo(SavedRow last, SavedRow row) {
-    return last.timeMillis() < row.timeMillis()
-        && !Times.isWild(last.timeMillis(), row.timeMillis())
+    return !Times.isWild(last.timeMillis(), row.timeMillis())
         && last.position().epoch() == row.position().epoch()
-        && (row.seq() == ABSENT ? row.isWithinReachOf(last) : last.seq() < row.seq());
+        && (row.seq() == ABSENT
+            ? last.timeMillis() < row.timeMillis() && row.isWithinReachOf(last)
+            : last.seq() < row.seq());
   }
 
   /// No gap vouches for positions that are timed before the first to come. A counter does, and with

@@ -30,6 +30,8 @@ record ErasedStretches(List<Hole> holes) {
   /// @param lastMillis the time of the last position before the hole
   /// @param nextMillis the time of the first position after the hole
   /// @param restartMillis that of the first that was judged after the erasure
+  /// @param cameMillis when the last position before the hole came, or with none the first after it
+  /// @param isEmpty whether the device's counter shows that it took no position in the hole
   record Hole(
       long fromMillis,
       long endMillis,
@@ -37,7 +39,9 @@ record ErasedStretches(List<Hole> holes) {
       long judgedMillis,
       long lastMillis,
       long nextMillis,
-      long restartMillis) {
+      long restartMillis,
+      long cameMillis,
+      boolean isEmpty) {
     private Hole along(SavedTrack track) {
       int before = track.countBefore(fromMillis);
       long last = before == 0 ? lastMillis : track.rows().get(before - 1).timeMillis();
@@ -51,7 +55,14 @@ record ErasedStretches(List<Hole> holes) {
           restart = Math.min(restart, row.timeMillis());
         }
       }
-      return new Hole(fromMillis, endMillis, loggedMillis, judgedMillis, last, next, restart);
+      long came =
+          before > 0 || (cameMillis == UNKNOWN && !track.rows().isEmpty())
+              ? track.rows().get(Math.max(0, before - 1)).arrivalMillis()
+              : cameMillis;
+      boolean empty =
+          isEmpty || (before == track.countBefore(endMillis) && track.countsStraightOnTo(before));
+      return new Hole(
+          fromMillis, endMillis, loggedMillis, judgedMillis, last, next, restart, came, empty);
     }
 
     /// Release 0.4.0 did not note how far it had judged the device.
@@ -95,6 +106,9 @@ record ErasedStretches(List<Hole> holes) {
     private long startOf(
         Visit visit, List<Visit> published, boolean strict, ToLongFunction<Visit> editMillis) {
       long entered = visit.enteredAtMillis();
+      if (isEmpty && !overlaps(visit) && (visit.flags() & (Alert.RETIRED | Alert.ZONE_EDIT)) == 0) {
+        return entered;
+      }
       Stream<Visit> others = published.stream().filter(other -> other.zone().equals(visit.zone()));
       if (mayHaveGoneOn(visit, editMillis) || (!strict && endsAtTheEdge(visit))) {
         return others.anyMatch(
@@ -127,7 +141,9 @@ record ErasedStretches(List<Hole> holes) {
                         each.judgedMillis(),
                         UNKNOWN,
                         UNKNOWN,
-                        UNKNOWN))
+                        UNKNOWN,
+                        UNKNOWN,
+                        false))
             .filter(hole -> period.overlaps(hole.fromMillis, hole.endMillis))
             .sorted(Comparator.comparingLong(Hole::loggedMillis))
             .toList());
@@ -141,6 +157,11 @@ record ErasedStretches(List<Hole> holes) {
   /// How far a device has been judged whose last place was erased, or `Long.MIN_VALUE`.
   long judgedMillis() {
     return holes.stream().mapToLong(Hole::judgedMillis).reduce(Long.MIN_VALUE, Math::max);
+  }
+
+  /// Whether the positions beside some hole came before a moment of ours.
+  boolean cameBefore(long millis) {
+    return holes.stream().anyMatch(hole -> hole.cameMillis < millis);
   }
 
   /// The published visits, but for those that are about to be hidden or cannot be judged again.
@@ -178,6 +199,19 @@ record ErasedStretches(List<Hole> holes) {
     return left;
   }
 
+  /// The true visits that lie outside every hole, and of which [#restOf] leaves nothing all the
+  /// same. A retired device that was last seen inside counts as having stayed into the hole.
+  List<Visit> undecided(List<Visit> truth, List<Visit> published, Archive archive, Present present)
+      throws IOException, UnreviewableException {
+    if (holes.isEmpty()) {
+      return List.of();
+    }
+    List<Visit> rest = restOf(truth, published, archive, present);
+    return without(truth).stream()
+        .filter(visit -> (visit.flags() & Alert.RETIRED) == 0 && Merge.isNew(visit, rest))
+        .toList();
+  }
+
   /// From when the revision of a true visit's exit governs.
   private static long editMillis(Visit visit, Archive archive, Present present) {
     ZoneCatalog catalog = archive.edits().catalog();
@@ -196,6 +230,7 @@ record ErasedStretches(List<Hole> holes) {
     for (Hole hole : holes) {
       out.i64(hole.fromMillis).i64(hole.endMillis).i64(hole.loggedMillis);
       out.i64(hole.judgedMillis).i64(hole.lastMillis).i64(hole.nextMillis).i64(hole.restartMillis);
+      out.i64(hole.cameMillis).bool(hole.isEmpty);
     }
   }
 
@@ -203,7 +238,9 @@ record ErasedStretches(List<Hole> holes) {
     return new ErasedStretches(
         Stream.generate(
                 () ->
-                    new Hole(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64()))
+                    new Hole(
+                        in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
+                        in.i64(), in.bool()))
             .limit(in.count())
             .toList());
   }

@@ -184,6 +184,7 @@ public final class LocalRecord implements Reviewer.Host, Replay.Listener {
   @Override
   public <T> T betweenEntries(Function<Reviewer.Moment, T> question) {
     return question.apply(
-        new Reviewer.Moment(engine.get().queries(), history.lastStamp(), version, ended));
+        new Reviewer.Moment(
+            engine.get().queries(), engine.get().rules(), history.lastStamp(), version, ended));
   }
 }

@@ -4,6 +4,7 @@ import dev.waypost.engine.query.Backlogs;
 import dev.waypost.engine.query.DevicePlace;
 import dev.waypost.engine.query.DeviceStatus;
 import dev.waypost.model.FilterState;
+import dev.waypost.model.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// One device as of one entry.
@@ -16,6 +17,7 @@ record Present(
     @Nullable DeviceStatus status,
     @Nullable FilterState filter,
     Backlogs backlogs,
+    Rules rules,
     long stamp,
     long nowMillis,
     long catalogVersion,
@@ -33,6 +35,7 @@ record Present(
         status,
         filter,
         backlogs,
+        rules,
         stamp,
         nowMillis,
         catalogVersion,

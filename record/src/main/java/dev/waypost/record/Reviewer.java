@@ -7,6 +7,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.OperatorZones;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Rules;
 import dev.waypost.record.Dossier.Need;
 import dev.waypost.store.Selection;
 import java.io.IOException;
@@ -31,7 +32,8 @@ public final class Reviewer {
   /// A shard between two entries.
   ///
   /// @param isEnd whether it is a file that has ended
-  public record Moment(EngineQuestions engine, long stamp, long catalogVersion, boolean isEnd) {}
+  public record Moment(
+      EngineQuestions engine, Rules rules, long stamp, long catalogVersion, boolean isEnd) {}
 
   /// The shard.
   public interface Host {
@@ -312,6 +314,7 @@ public final class Reviewer {
         now.engine.device(device.operator, device.device).orElse(null),
         now.engine.filter(device.operator, device.device).orElse(null),
         now.engine.backlogs(device.operator, device.device),
+        now.rules,
         now.stamp,
         host.archive().history().clock().millis(now.stamp),
         now.catalogVersion,

@@ -177,6 +177,14 @@ record SavedTrack(
     return rows.get(Math.clamp(countBefore(millis) + positions, 0, rows.size() - 1)).timeMillis();
   }
 
+  /// Whether a position has the very next number after the one before it.
+  boolean countsStraightOnTo(int at) {
+    return at > 0
+        && at < rows.size()
+        && rows.get(at).countsOnFrom(rows.get(at - 1))
+        && rows.get(at).seq() == rows.get(at - 1).seq() + 1;
+  }
+
   /// How many positions were taken before a time.
   int countBefore(long millis) {
     int low = 0;

@@ -5,6 +5,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.record.Merge.Side;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Selection;
@@ -247,6 +248,16 @@ record TrueVisits(
           Review.byZone(
               sifted != null ? sifted : erased.restOf(stretch.visits, standing, archive, present));
       truth.keySet().forEach(zone -> mended.putIfAbsent(zone, List.of()));
+      for (Visit visit : erased.undecided(stretch.visits, standing, archive, present)) {
+        if (visit.enteredAtMillis() <= untilMillis
+            && visit.endMillis() >= job.fromMillis()
+            && present.rules().has(Provision.LATE_VISITS_ARE_DECIDED_ONCE)
+            && (stretch.hasImports || isOfALaterRevision(visit, job, archive))) {
+          long toMillis = Math.min(visit.endMillis(), untilMillis);
+          outcome.unjudged.add(
+              job.unjudged(device, visit.enteredAtMillis(), toMillis, Unjudged.Cause.ERASED));
+        }
+      }
       outcome.reachedMillis = Math.min(untilMillis, stretch.latestMillis(present.status()));
       for (var zone : mended.entrySet()) {
         List<Visit> ours =
@@ -270,6 +281,18 @@ record TrueVisits(
           outcome.findings.replace(without(theirs, ours), without(ours, theirs));
         });
     return outcome;
+  }
+
+  /// Whether the live engine cannot have had a visit. One that it had, and that is gone, was
+  /// erased.
+  private boolean isOfALaterRevision(Visit visit, Recomputation job, Archive archive) {
+    ZoneCatalog catalog = archive.edits().catalog();
+    int revision = catalog.revisions().find(job.operator(), visit.zone(), visit.revision());
+    if (revision == Revisions.NONE) {
+      return false;
+    }
+    long savedMillis = catalog.editTimeMillis(catalog.revisions().version(revision));
+    return savedMillis > visit.endMillis() && erased.cameBefore(savedMillis);
   }
 
   /// The corrections that another job may have made by a revision which has since been replaced.

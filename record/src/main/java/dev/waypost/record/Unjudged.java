@@ -29,6 +29,7 @@ public record Unjudged(
     TOO_MANY_POSITIONS("it has too many positions"),
     TOO_MANY_VISITS("it has too many visits"),
     STAY_GOES_ON("a stay that would change is still going on"),
+    ERASED("only erased positions could show whether a visit reached into their period"),
     ORDER("its counter or clock went wrong, and the order of its positions is a guess"),
     LEFT_OUT("some of its positions fit nowhere in its track, and raised no alerts"),
     MAY_BE_A_REPLAY("its positions may repeat a track that is no longer kept"),

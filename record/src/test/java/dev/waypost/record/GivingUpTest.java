@@ -92,7 +92,6 @@ class GivingUpTest extends WithVan {
 
   @ParameterizedTest
   @CsvSource({"true, 81, 1", "false, 80, 3", "false, 83, 3"})
-  @KnownBug("small-step-back-hides-in-a-gap")
   void thoseWhoseGapHidesTheStepAreNamedOrRight(boolean hasSeq, int stepsAt, int count)
       throws IOException {
     var trip = new Trip(hasSeq, true, MINUTE, stepsAt, BACK_MILLIS);

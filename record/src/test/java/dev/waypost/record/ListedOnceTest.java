@@ -12,6 +12,7 @@ import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,16 @@ class ListedOnceTest extends WithVan {
     watch(120);
     assertLoggedAndListed();
     assertThat(shard.changes()).map(each -> each.visit().episode()).containsOnly(episode());
+  }
+
+  /// The engine forgets a small gap after a minute, and a review logs no alerts.
+  @Test
+  @KnownBug("small-gaps-log-no-visit-after-a-minute")
+  void oneWithinASmallGapGetsItsAlertsHoweverLateItComes() throws IOException {
+    List<Position> later = trip(60, 46, 48).subList(40, 60);
+    van.drive(without(later, 6, 8));
+    shard.send(later.subList(6, 8)).settle();
+    assertThat(shard.alerts()).hasSize(2);
   }
 
   private String episode() throws IOException {

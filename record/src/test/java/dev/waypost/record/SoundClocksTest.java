@@ -102,6 +102,27 @@ class SoundClocksTest extends WithVan {
         .hasSize(1);
   }
 
+  /// It reports every 2 s, and stands before its outage and after it. It gives whole minutes, or
+  /// repeats its last fix while it stands.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesThatRepeatUnderARisingCounterAreNoStuckClock(boolean isRounded) throws IOException {
+    List<Delivery> timely = new ArrayList<>();
+    for (int i = 0; i < 70; i++) {
+      int fix = i < 10 ? Math.min(i, 3) : Math.min(i, 50);
+      long millis = minute(0) + (isRounded ? 60 * (i / 30) : 2 * fix) * SECOND;
+      double lon = Town.lon(-400 + 20 * (fix < 10 ? fix : fix - 6));
+      var position = Position.of(OPERATOR, Story.DEVICE, i + 1, millis, Town.lat(fix % 3), lon);
+      timely.add(new Delivery(position.withFloor(i + 1), minute(0) + 2 * SECOND * i + 150));
+    }
+    List<Delivery> live = new ArrayList<>(timely);
+    live.subList(10, 28).clear();
+    shard.edit(DOCK);
+    shard.deliver(live).send(timely.subList(10, 28).stream().map(Delivery::position).toList());
+    shard.settle();
+    assertVisitsAsIn(timely);
+  }
+
   /// The last three of an outage's positions come within their wait, and the others late. Those
   /// count as taken at even steps from minute 7 to minute 22.2.
   @Test

@@ -53,7 +53,11 @@ public record ShardHost(Shard shard, EditIndex edits, BooleanSupplier expires)
         engine ->
             question.apply(
                 new Reviewer.Moment(
-                    engine.queries(), shard.ledger().stamp(), catalogVersion(), false)));
+                    engine.queries(),
+                    engine.rules(),
+                    shard.ledger().stamp(),
+                    catalogVersion(),
+                    false)));
   }
 
   private long catalogVersion() {

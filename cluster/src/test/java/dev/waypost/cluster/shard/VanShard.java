@@ -210,6 +210,7 @@ final class VanShard {
         return question.apply(
             new Reviewer.Moment(
                 shard.engine().queries(),
+                shard.engine().rules(),
                 shard.ledger().stamp(),
                 zones.catalog().version(),
                 false));
