@@ -7,17 +7,17 @@ A dash means that the duty does not touch that state. A name is the test of the 
 
 | State | A device's erasure | An operator's | A late or repeated one | Restore | Retention | Split | Join, override |
 |---|---|---|---|---|---|---|---|
-| Positions, alerts, visits | Hidden, then purged: `ErasureTwinTest` | The same: `ErasureIT` | By the order's date: `ErasureNotesTest`, `SetBackClockTest` | Logged again: `ErasuresTest` | `ExpiryTest` | Every shard logs each order: `SlicedErasureTest` | Forgotten orders are logged again |
-| Zones, with their hours and locks | - | Compacted away: `ErasuresTest` | Steps have ids | `ErasuresTest` | `CompactionIT` | - | `CatalogTest` |
-| Today's members, in the control tables | Taken out before the order is saved: `GroupsTest` | Deleted in several changes: `GroupsTest` | Only while the order is not in force: `GroupsTest`, `LostErasuresTest` | Taken out if the backup lacks the order: `GroupsTest` | - | - | Sent in pieces |
-| The control group's log, and the mirror's file | The request keeps the id anyway | Trimmed and rewritten: `GroupsTest` | - | The same | - | - | Set-aside copies and lost rows are swept |
+| Positions, alerts, visits | Hidden, then purged: `ErasureTwinTest` | The same: `ErasureIT` | By the order's date: `ErasureNotesTest`, `SetBackClockTest` | Logged again: `ErasuresTest` | `ExpiryTest` | Every shard logs each order | Forgotten orders are logged again |
+| Zones, with their hours and locks | - | Compacted away: `ErasuresTest` | Steps have ids | `ErasuresTest` | `CompactionIT` | - | Copied from other nodes: `CompactionIT` |
+| Today's members, in the control tables | Taken out before the order is saved: `GroupsTest` | Deleted in several changes: `GroupsTest` | Only while the order is not in force: `GroupsTest`, `LostErasuresTest` | Taken out if the backup lacks the order: `GroupsTest` | - | - | Sent in pieces: `LargeTablesTest` |
+| The control group's log, and the mirror's file | The request keeps the id anyway | Trimmed and rewritten: `GroupsTest` | - | The same | - | - | Set-aside copies and lost rows are swept: `NotRestoredTest` |
 | Past members, in the shards' notes | Forgotten before the order is logged: `GroupsTest` | The same: `GroupsTest` | Spells that began after it stay: `GroupsTest` | Nothing is forgotten twice: `GroupsTest` | Tidied with their alerts | The other half's go with the order, or within a minute | They follow the tables |
 | Keys | - | Revoked first: `OperatorRowsTest` | `OperatorRowsTest` | Suspended: `GroupsTest`, `StorageIT` | - | - | Suspended: `WaitsIT` |
-| Sinks | They read again: `ErasureIT` | Removed: `ErasureIT` | - | Paused: `StorageIT` | Spools: `StorageIT` | `SinksIT` | - |
+| Sinks | They read again: `ErasureIT` | Removed | - | Paused: `StorageIT` | Spools: `StorageIT` | `SinksIT` | - |
 | Recomputations | Judged again: `RecomputingIT` | Removed | - | `RecomputingIT` | Refused for a cut period | `RecomputingIT` | - |
 | Malformed messages | Dropped | Dropped | Unreadable while in doubt: `GroupsTest` | Not saved | - | - | - |
 
-Cells with no name have no test of their own. Sinks for all operators, and locks, have their own entries in `bugs/`.
+Cells with no name have no test of their own. The row for sinks was not checked for those of all operators, and no cell was tried with thousands of operators.
 
 ## The rule for groups
 

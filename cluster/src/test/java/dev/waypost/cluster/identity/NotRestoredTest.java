@@ -27,4 +27,18 @@ class NotRestoredTest {
     assertThat(state.resolve("not-restored/own.geojson")).doesNotExist();
     assertThat(state.resolve("unconfirmed")).isEmptyDirectory();
   }
+
+  @Test
+  void andItsRowsOfTheControlTables(@TempDir Path state) throws IOException {
+    String acme = "{\"value\":{\"operator\":\"acme\"}}";
+    String beta = "{\"value\":{\"operator\":\"beta\"}}";
+    var kept = new NotRestored(state);
+    kept.keep("both.json", out -> out.write(("[" + acme + "," + beta + "]").getBytes(UTF_8)));
+    kept.keep("own.json", out -> out.write(("[" + acme + "]").getBytes(UTF_8)));
+
+    kept.erase(Set.of("acme"));
+
+    assertThat(state.resolve("not-restored/both.json")).hasContent("[" + beta + "]");
+    assertThat(state.resolve("not-restored/own.json")).doesNotExist();
+  }
 }
