@@ -9,5 +9,6 @@
 - **Fix:** The engine says which gaps it has yet to read (`Backlogs`). A review leaves out their new visits, and applying a recomputation postpones that device.
   No wait can cover the third way, since the rest may never come. So a dossier notes the visits that were added in a gap which the engine still keeps. If the engine logs one of them, `LoggedTwice` voids its exit in the same entry, and the listed visit keeps its episode.
 - **Cost:** Applying a recomputation can wait for a backlog, for a minute after its last position. Under rules 7 a dossier has a new kind of stay, of some 50 bytes. It goes at the first review after the engine has forgotten the gap, or with the device's first alert two days later.
+- **A fourth way, which lasted:** `TogetherIT` failed with the fix above. A recomputation had added a stay that began before an outage, and the backlog came afterwards. With retention, or with rows of older rules, the review goes through `Merge`, which took both visits for earlier corrections and kept them for good. A dossier now notes each added visit that overlaps any gap which the engine remembers, and `Merge` takes the run's word where a late visit lies over a corrected one. `RedrawnInAnOutageTest` failed in six of its eight cases. I had first left out the gaps with no backlog yet, as too rare.
 - **What is left:** The late alerts of positions with no `time` are timed by their arrival, so they overlap no listed visit. In the third way such a visit is there a second time, with no dwell, until the review 2 s later.
 - **Test:** `ListedOnceTest`, and `StayAtAnEdgeTest.itIsListedOnceAtTheMomentOfItsAlerts`.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.waypost.engine.query.Backlogs;
 import dev.waypost.model.Alert;
 import dev.waypost.model.AlertIds;
+import dev.waypost.model.Provision;
 import dev.waypost.store.Correction;
 import dev.waypost.store.Correction.Kind;
 import dev.waypost.store.Visit;
@@ -23,7 +24,10 @@ final class Findings {
   static final long ROUNDING_MILLIS = 200;
 
   private final String operator;
+
+  /// None under rules whose dossiers cannot note a visit as listed.
   private final Backlogs backlogs;
+
   private final Map<String, Correction> closed = new HashMap<>();
   private final Map<String, Visit> engines = new HashMap<>();
   private final Map<String, OpenStay> stays;
@@ -37,13 +41,17 @@ final class Findings {
   /// `versions` are the newest of each visit that has closed, removed ones too.
   Findings(Present present, List<Correction> versions) {
     operator = present.dossier().operator();
-    backlogs = present.backlogs();
+    backlogs =
+        present.rules().has(Provision.LATE_VISITS_ARE_DECIDED_ONCE)
+            ? present.backlogs()
+            : Backlogs.NONE;
     stays = present.dossier().staysByEpisode();
     stays
         .values()
         .removeIf(
             stay ->
-                stay instanceof OpenStay.Listed old && !backlogs.isUnfinishedAt(old.fromMillis()));
+                stay instanceof OpenStay.Listed old
+                    && !backlogs.remembersAnyOf(old.fromMillis(), old.toMillis()));
     versions.forEach(version -> closed.put(version.visit().episode(), version));
     OpenVisits.of(present.status()).stream()
         .filter(open -> !(stays.get(open.episode()) instanceof OpenStay.Hidden))
@@ -136,7 +144,7 @@ final class Findings {
 
   private void noteListed(String episode, Visit visit) {
     long fromMillis = visit.enteredAtMillis();
-    if (backlogs.isUnfinishedAt(fromMillis)) {
+    if (backlogs.remembersAnyOf(fromMillis, visit.endMillis())) {
       stays.put(episode, new OpenStay.Listed(episode, visit.zone(), fromMillis, visit.endMillis()));
     }
   }

@@ -132,6 +132,21 @@ final class Merge {
           .anyMatch(edge -> !edge.enters && Dossiers.isPresumed(edge.visit.flags()));
     }
 
+    /// Whether the engine has logged a late visit over one that the record already had.
+    boolean isListedTwice() {
+      List<Visit> visits =
+          of(Side.PUBLISHED).stream()
+              .map(Edge::visit)
+              .distinct()
+              .filter(Merge::isCorrected)
+              .toList();
+      return IntStream.range(1, visits.size())
+          .anyMatch(
+              i ->
+                  visits.get(i).amended() != visits.get(i - 1).amended()
+                      && overlapMillis(visits.get(i), visits.get(i - 1)) > 0);
+    }
+
     int lastRevision(Side side) {
       return of(side).stream().mapToInt(edge -> edge.visit.revision()).max().orElse(0);
     }
@@ -249,7 +264,9 @@ final class Merge {
     if (hunk.areAlike(Side.FOUND, Side.PUBLISHED)) {
       return Side.PUBLISHED;
     }
-    if (trust.covers(hunk.fromMillis(), hunk.toMillis()) || hunk.isPresumed()) {
+    if (trust.covers(hunk.fromMillis(), hunk.toMillis())
+        || hunk.isPresumed()
+        || hunk.isListedTwice()) {
       return Side.FOUND;
     }
     boolean hasNews = !hunk.areAlike(Side.FOUND, Side.EARLIER);

@@ -13,7 +13,6 @@ import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Selection;
-import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

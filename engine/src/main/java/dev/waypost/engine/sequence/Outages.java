@@ -181,6 +181,12 @@ public final class Outages {
         .orElse(null);
   }
 
+  /// Copies of those whose backlog has yet to begin, or the outages themselves. Not to be changed.
+  public Stream<Outage> idle() {
+    return Stream.concat(
+        dormant.stream().map(Dormant::wake), fresh.stream().filter(each -> !active.contains(each)));
+  }
+
   /// Whether an outage is remembered.
   public boolean has(int serial) {
     return find(serial) != null || dormantAt(serial) >= 0;
