@@ -184,8 +184,15 @@ final class Haulier implements AutoCloseable {
     patiently("all of " + period + " is judged")
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofSeconds(3))
-        .until(() -> recomputeOnce(period), job -> job.required("unjudged_devices").asInt() == 0);
+        .until(() -> recomputeOnce(period), Haulier::leavesOnlyWhatErasuresDecide);
     System.out.printf("%s: %s is applied at %.0f%n", name, period, secondOf(Instant.now()));
+  }
+
+  /// No later one could judge those visits either.
+  private static boolean leavesOnlyWhatErasuresDecide(JsonNode job) {
+    JsonNode named = job.required("unjudged");
+    return job.required("unjudged_devices").asInt() <= named.size()
+        && named.findValuesAsText("cause").stream().allMatch(each -> each.contains("erased"));
   }
 
   /// A recomputation needs the archive and every shard, so the time that faults last does not
