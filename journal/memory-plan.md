@@ -27,6 +27,18 @@ What a collection leaves in use is no measure under G1, which lets old garbage g
 
 A node that refuses everything allocates little, and would keep a high figure for many minutes. `System.gc()` is concurrent here, and a new marking drops the regions that the last one chose to free. So such a node makes garbage until a collection comes, once a second. It asks for a round only after 20 s without one, as other collectors need.
 
+## On real processes
+
+Each was run once, on a shared machine.
+
+| Load | Release 0.6.0 | With the plan |
+|---|---|---|
+| Three nodes of 1 GB at 82% of the budget. A fourth joins, shards split, a backup is taken, and one node is killed and returns with 256 MB | That node runs out of heap within 10 s. Known devices are refused | It owns one shard, keeps the rest without engines, and has 150 MB in use. No known device is refused |
+| 50,000 devices send shuffled backlogs to three nodes of 700 MB, and one is killed | Not run | They are refused at 171 MB counted, with 230 MB live. They are heard again 34 s after the load has stopped |
+| One node of 440 MB is started on 560,000 devices, which is three times its budget, and they report at full speed | Not run | It refuses at 90% live, and does not die |
+
+In that last run the node at first stayed just over the mark, for a minute with nothing to do. Its twelve open segments were at their least size, so nothing ended them. A node at the last mark now ends them all.
+
 ## What is not reserved
 
 - A compaction, or the halving of a slice, goes ahead alone if it does not fit, since every replica must do it at the same entry. The first copies one shard, and so does the second at the upgrade from 0.5.0.

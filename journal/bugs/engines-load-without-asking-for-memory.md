@@ -6,4 +6,4 @@
 - **Fix:** See [the plan of memory](../memory-plan.md). An owner's order carries its engine's size. `EngineRoom` admits what fits, evicts standbys, and has what cannot be declined go one at a time. The status names a node that refuses for memory.
 - **Wrong guesses:** That an owner should put off a split until its followers have room. A full cluster is relieved by adding nodes, which can need splits.
 - **Cost:** A full node's shards have no standby, and fail over more slowly. Its shards take a compaction one after another.
-- **Test:** `EngineRoomTest`, `LiveHeapTest`, `ShardsTest.aFollowerWithNoRoomStaysAKeeperUntilItHasSome` and `SurveyTest.aNodeThatRefusesForMemoryIsAProblem`.
+- **Test:** `EngineRoomTest`, `LiveHeapTest`, `ShardsTest.aFollowerWithNoRoomStaysAKeeperUntilItHasSome`, `anOwnerWithAFullHeapWritesItsOpenSegmentThoughNothingComes` and `SurveyTest.aNodeThatRefusesForMemoryIsAProblem`.

@@ -118,12 +118,13 @@ class LongPastTest {
     assertThat(Replica.bytes(trip.engine.capture()).length).isLessThan(2 * TRUCKS * ofOne);
   }
 
-  /// New devices are refused at eight tenths of a node's budget, and positions at nine.
+  /// New devices are refused at eight tenths of a node's budget. On a large heap, what positions
+  /// add may fill nine tenths of the rest.
   @Test
   @KnownBug("dossiers-are-not-counted")
   void theyFitBesideAsManyDevicesAsANodeTakes() {
     Usage ofOne =
         Trip.nearA().stay(OUT, 16).engine.queries().usage(null).values().iterator().next();
-    assertThat(usage().heapBytes()).isLessThan(TRUCKS * ofOne.heapBytes() * 9 / 8);
+    assertThat(usage().heapBytes()).isLessThan(TRUCKS * ofOne.heapBytes() * 49 / 40);
   }
 }

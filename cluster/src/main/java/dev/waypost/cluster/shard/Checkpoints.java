@@ -85,6 +85,12 @@ public final class Checkpoints {
     overfull = open > room + room / 4;
   }
 
+  /// A node that refuses all positions would keep its open segments for good, however short, and so
+  /// might never have room again.
+  void onHeapFull(ShardHistory history) {
+    overfull = history.openPositions() > 0;
+  }
+
   /// Follows [#onApplied]. An entry is routine if all that it orders is the end of a round.
   void onOrdered(Entry entry, long stamp) {
     isRoutine = markedStamp == stamp && isRoutine(entry.commands());

@@ -284,6 +284,9 @@ public final class ShardMachine implements Machine {
   public void onStep() {
     if (shard != null && System.nanoTime() - weighedNanos >= BETWEEN_FOOTPRINTS.toNanos()) {
       weigh();
+      if (node.heap().isAt(HeapPlan.Mark.FULL)) {
+        checkpoints.onHeapFull(running().history());
+      }
     }
   }
 

@@ -132,6 +132,19 @@ class ShardsTest {
   }
 
   @Test
+  void anOwnerWithAFullHeapWritesItsOpenSegmentThoughNothingComes() {
+    drive(1);
+    NodeId owner = cluster.owner(FIRST);
+    Shard shard = cluster.replica(owner, FIRST);
+    assertThat(shard.history().openPositions()).isPositive();
+
+    IDS.stream().map(cluster::heap).forEach(heap -> heap.setLiveBytes(heap.heapBytes()));
+
+    await()
+        .until(() -> cluster.replica(cluster.owner(FIRST), FIRST).history().openPositions() == 0);
+  }
+
+  @Test
   void aKeeperThatIsElectedHandsOverToTheStandby() throws IOException {
     NodeId owner = cluster.owner(FIRST);
     List<NodeId> followers = IDS.stream().filter(id -> !id.equals(owner)).toList();
