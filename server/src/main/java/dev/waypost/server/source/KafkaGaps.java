@@ -151,10 +151,13 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     return requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
   }
 
-  /// Returns the offset to go on from.
+  /// Where the log goes on.
   ///
+  /// @param isCut it has other records from there on, and still has those before
+  record Gap(long offset, boolean isCut) {}
+
   /// @param place null if nothing of the partition is known
-  long recover(
+  Gap recover(
       Consumer<?, ?> consumer,
       TopicPartition partition,
       @Nullable KafkaPlace place,
@@ -163,22 +166,7 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
     Long placedAt = known.placedAt().get(partition.partition());
     long oldest = oldest(consumer, partition);
     if (!(failure instanceof OffsetOutOfRangeException range)) {
-      if (placedAt == null) {
-        int found = Origin.of(source, control.view()).map(Origin::partitions).orElse(0);
-        if (partition.partition() < found) {
-          return record(partition, firstOffset(consumer, partition, oldest), Lost.NONE, null);
-        }
-        var lost = new Lost(oldest, 0);
-        return record(partition, oldest, lost, oldest == 0 ? null : lost.before(oldest));
-      }
-      return oldest <= placedAt
-          ? oldest
-          : record(
-              partition,
-              oldest,
-              Lost.NONE,
-              "Kafka has forgotten the group's offset, so records before offset %d may have been deleted unread"
-                  .formatted(oldest));
+      return new Gap(withoutOffset(consumer, partition, placedAt, oldest), false);
     }
     long wanted = requireNonNull(range.offsetOutOfRangePartitions().get(partition));
     if (wanted < oldest) {
@@ -187,20 +175,47 @@ record KafkaGaps(KafkaSource source, Control control, WayIn way) {
           place != null
               ? new Lost(place.unsaved(from, oldest), place.doubtful(from, oldest))
               : new Lost(oldest - Math.max(wanted, from), 0);
-      return lost.most() == 0 ? oldest : record(partition, oldest, lost, lost.before(oldest));
+      return new Gap(
+          lost.most() == 0 ? oldest : record(partition, oldest, lost, lost.before(oldest)), false);
     }
     OffsetAndMetadata fork =
         range instanceof LogTruncationException cut ? cut.divergentOffsets().get(partition) : null;
-    return cut(partition, fork != null ? fork.offset() : oldest);
+    return new Gap(cut(partition, fork != null ? fork.offset() : oldest), true);
+  }
+
+  /// Where to read a partition in which the group has no offset.
+  private long withoutOffset(
+      Consumer<?, ?> consumer, TopicPartition partition, @Nullable Long placedAt, long oldest) {
+    if (placedAt == null) {
+      int found = Origin.of(source, control.view()).map(Origin::partitions).orElse(0);
+      if (partition.partition() < found) {
+        return record(partition, firstOffset(consumer, partition, oldest), Lost.NONE, null);
+      }
+      var lost = new Lost(oldest, 0);
+      return record(partition, oldest, lost, oldest == 0 ? null : lost.before(oldest));
+    }
+    return oldest <= placedAt
+        ? oldest
+        : record(
+            partition,
+            oldest,
+            Lost.NONE,
+            "Kafka has forgotten the group's offset, so records before offset %d may have been deleted unread"
+                .formatted(oldest));
   }
 
   /// Puts on record that the log has other records from `offset` on, and returns that offset.
   long cut(TopicPartition partition, long offset) {
-    return record(
-        partition,
-        offset,
-        Lost.NONE,
-        "the log was cut short or made anew, and is read again from offset " + offset);
+    Losses known = Losses.of(source, control.refresh().get(Losses.TABLE, source.name()));
+    // Records before the cut may still be owed, and must count if they are deleted unread.
+    long placedAt = Math.min(offset, known.placedAt().getOrDefault(partition.partition(), 0L));
+    var _ =
+        record(
+            partition,
+            placedAt,
+            Lost.NONE,
+            "the log was cut short or made anew, and is read again from offset " + offset);
+    return offset;
   }
 
   /// Where a new group starts, by the user's `auto.offset.reset`.

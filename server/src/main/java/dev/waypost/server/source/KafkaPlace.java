@@ -369,9 +369,11 @@ final class KafkaPlace {
     return offset;
   }
 
-  /// The log lacks the [#wanted] offset, and goes on at this one.
-  void jumpTo(long offset) {
-    if (offset > wanted()) {
+  /// Moves [#next] to where reading goes on. A consumer may tell of a cut only after it has been
+  /// sent back to a debt, so a cut never moves anything forward.
+  void pass(KafkaGaps.Gap gap) {
+    long offset = gap.offset();
+    if (offset > wanted() && !gap.isCut()) {
       if (offset > readTo) {
         readTo = offset;
         readEpoch = Optional.empty();
@@ -381,11 +383,11 @@ final class KafkaPlace {
               debt.refusal() == null && debt.offset() < offset ? new Debt(offset, null) : debt);
       waiting = waiting.without(0, offset);
     } else {
-      cutAt(offset);
+      cutAt(Math.min(offset, readTo));
     }
     lookedFrom = Long.MAX_VALUE;
     foundWaiting.clear();
-    next = offset;
+    next = wanted();
   }
 
   /// The records from this offset on are not those that were read, and are all new.

@@ -214,9 +214,10 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private void recover(InvalidOffsetException failure) {
     requireSameTopic(KafkaTopic.describe(admin, source.topic(), topic.id()));
     for (TopicPartition partition : failure.partitions()) {
-      long offset = gaps.recover(consumer, partition, places.get(partition), failure);
-      places.computeIfAbsent(partition, _ -> newPlace(offset)).jumpTo(offset);
-      seek(partition, new OffsetAndMetadata(offset));
+      KafkaGaps.Gap gap = gaps.recover(consumer, partition, places.get(partition), failure);
+      KafkaPlace place = places.computeIfAbsent(partition, _ -> newPlace(gap.offset()));
+      place.pass(gap);
+      seek(partition, new OffsetAndMetadata(place.next()));
     }
     // So even a partition that has yet to give a record has an offset to miss records from.
     commit();

@@ -344,4 +344,22 @@ class KafkaPlaceTest {
     assertThat(next.wants(row(2), 11)).isTrue();
     assertThat(next.wanted()).isEqualTo(5);
   }
+
+  @ParameterizedTest
+  @CsvSource({"55, 55", "75, 75", "90, 75"})
+  void aCutThatIsToldLateSkipsNoRecordThatIsOwed(long cut, long firstNew) {
+    var before = new KafkaPlace(ID, READING, 50);
+    before.owe(row(1), 50, "at a limit", 10);
+    before.lookedUpTo(75, Optional.of(0));
+    before.settle();
+    KafkaPlace place = handOver(before, false);
+
+    place.pass(new KafkaGaps.Gap(cut, true));
+
+    assertThat(place.toCommit().orElseThrow().offset()).isEqualTo(50);
+    assertThat(place.next()).isEqualTo(50);
+    assertThat(place.wants(row(1), 50)).isTrue();
+    assertThat(place.wants(row(2), firstNew - 1)).isFalse();
+    assertThat(place.wants(row(2), firstNew)).isTrue();
+  }
 }
