@@ -19,6 +19,7 @@ import dev.waypost.cluster.feed.Restores;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.membership.Administration;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.cluster.membership.Membership;
 import dev.waypost.cluster.membership.joining.Foothold;
 import dev.waypost.cluster.membership.joining.Founding;
@@ -275,6 +276,10 @@ public final class Node implements AutoCloseable {
 
   public Exports exports() {
     return exports;
+  }
+
+  public DiskRoom diskRoom() {
+    return membership.diskRoom();
   }
 
   public Administration admin() {

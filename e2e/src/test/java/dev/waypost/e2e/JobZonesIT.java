@@ -3,6 +3,7 @@ package dev.waypost.e2e;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -10,6 +11,7 @@ import dev.waypost.client.HttpApi;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// A dispatcher's job, from a file to a webhook, on a cluster that loses a node while it lasts.
 class JobZonesIT {
   private static final JsonMapper JSON = new JsonMapper();
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final List<String> NAMED =
       Stream.concat(several("truck").stream(), several("trailer").stream()).toList();
 
@@ -79,6 +82,49 @@ class JobZonesIT {
       assertThat(shell.lines(replay + " --visits"))
           .containsExactlyInAnyOrderElementsOf(shell.lines("waypost visits"));
     }
+  }
+
+  @Test
+  void anotherNodesFullDiskRefusesJobsUntilItHasRoom() throws Exception {
+    Shell shell = new Shell(folder.resolve("shell"));
+    try (var cluster = LocalCluster.onFreePorts(folder.resolve("cluster"), 2, 2)) {
+      Path disk = Files.createDirectories(cluster.node(1).dataFolder());
+      shell.export("DISK", disk);
+      assumeTrue(shell.run("mount -t tmpfs -o size=256m none \"$DISK\"").exitCode() == 0);
+      shell.use(cluster.start().awaitSettled());
+      await().atMost(PATIENCE).until(() -> edit(shell, "PUT", "old").endsWith("200"));
+
+      long ballast = Files.getFileStore(disk).getUsableSpace() - (24 << 20);
+      shell.lines("fallocate -l " + ballast + " \"$DISK/ballast\"");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> edit(shell, "PUT", "job-" + seq++).matches(".*is nearly full.*503"));
+      assertThat(edit(shell, "DELETE", "old")).matches(".*20[02]");
+
+      Files.delete(disk.resolve("ballast"));
+      await().atMost(PATIENCE).until(() -> edit(shell, "PUT", "new").endsWith("200"));
+    } finally {
+      var _ = shell.run("umount \"$DISK\"");
+    }
+  }
+
+  /// Through the first node. Returns the answer's body, and then its status.
+  private static String edit(Shell shell, String method, String zone)
+      throws IOException, InterruptedException {
+    shell.write(
+        "zone.json",
+        """
+        {"type": "Feature", "properties": {"radius_m": 200},
+         "geometry": {"type": "Point", "coordinates": [21, 52]}}
+        """);
+    String curl =
+        """
+        curl -s -w '%%{http_code}' -X %s -H "Authorization: Bearer $WAYPOST_KEY" %s \\
+          "${WAYPOST_URL%%%%,*}/v1/zones/%s?operator=acme"
+        """;
+    String body =
+        method.equals("PUT") ? "-H 'Content-Type: application/geo+json' -d @zone.json" : "";
+    return String.join("", shell.lines(curl.formatted(method, body, zone)));
   }
 
   /// Each stands in the zone, and reports twice a second.

@@ -11,6 +11,7 @@ import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.identity.NotRestored;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.Readers;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.cluster.rescue.LostErasures;
 import dev.waypost.cluster.upkeep.Upkeep;
@@ -126,7 +127,7 @@ public final class Server implements AutoCloseable {
             node.control(),
             node.catalog()::checkedMillis,
             ClusterShards.timer(registry));
-    var edits = new CatalogAccess(node.catalog(), node.shards(), node.control());
+    var edits = new CatalogAccess(node.catalog(), node.shards(), node.control(), node.diskRoom());
     var details = new CatalogDetails(node);
     var names = new KnownNames(edits, node.queries(), OperatorRows::hasAny);
     var cursors = new PageCursors(node.control());
@@ -230,12 +231,14 @@ public final class Server implements AutoCloseable {
             cursors)
         .addTo(routes);
     new VisitChangesApi(node.feed(), node.control(), readers, details, shower).addTo(routes);
-    new GroupsApi(node.control(), groups, groupMemory, node.shares().limits()).addTo(routes);
+    new GroupsApi(node.control(), groups, groupMemory, node.shares().limits(), node.diskRoom())
+        .addTo(routes);
     new TrackerApi(ingest, node.catalog()::agreedMillis, node.stateFolder(), malformed, registry)
         .addTo(routes);
     new MalformedApi(malformedCopies, new DoubtedErasures(node.control())).addTo(routes);
     new SourcesApi(node.control(), sources).addTo(routes);
-    new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks()).addTo(routes);
+    new SinksApi(node.control(), node.feed(), sinks, options.sinkNetworks(), node.diskRoom())
+        .addTo(routes);
     new StorageApi(node).addTo(routes);
     new BackupAgeApi(node.control(), System::currentTimeMillis, registry).addTo(routes);
     new ErasuresApi(node, operatorRemoval, names).addTo(routes);
@@ -248,7 +251,7 @@ public final class Server implements AutoCloseable {
     new ActivityApi(node, shards.saving()).addTo(routes);
     new OperatorsApi(edits, keys, node.queries(), node.control(), names).addTo(routes);
     new LimitsApi(node.shares(), node.usage(), groupMemory, names).addTo(routes);
-    new KeysApi(keys).addTo(routes);
+    new KeysApi(keys, () -> node.diskRoom().takeFromReserve(DiskRoom.LEAST_BYTES)).addTo(routes);
     new HealthApi(node, keys, sinks::metrics).addTo(routes);
     new Console(options.tileUrl(), options.tileAttribution()).addTo(routes.router());
 

@@ -100,7 +100,7 @@ public final class TestNodes implements AutoCloseable {
             (_, id) -> shards.saved().stream().anyMatch(row -> row.device().equals(id)),
             _ -> CompletableFuture.failedFuture(new UnsupportedOperationException()))
         .addTo(routes);
-    new KeysApi(keys).addTo(routes);
+    new KeysApi(keys, () -> {}).addTo(routes);
     new TrackerApi(
             ingest,
             () -> clocksAgree ? OptionalLong.of(shards.nowMillis()) : OptionalLong.empty(),

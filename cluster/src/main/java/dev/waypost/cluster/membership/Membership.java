@@ -39,6 +39,7 @@ public final class Membership implements AutoCloseable {
   private final Enrolment admission;
   private final Administration administration;
   private final Readiness readiness;
+  private final DiskRoom diskRoom;
   private final MirrorFeed feed;
   private final List<Chore> chores;
 
@@ -86,6 +87,7 @@ public final class Membership implements AutoCloseable {
     var confirmations = new Confirmations(peers, foothold.doubts(), witnessWaits);
     administration = new Administration(control, raft, reports, census, overrides, confirmations);
     readiness = new Readiness(foothold, census);
+    diskRoom = DiskRoom.of(self, foothold.stateFolder().toFile(), control, raft, census);
     String clusterId = Founding.of(control.view()).clusterId();
     feed =
         new MirrorFeed(
@@ -105,6 +107,10 @@ public final class Membership implements AutoCloseable {
             new Chore("plan placement", PAUSE, new Coordinator(control, raft, census)::runOnce));
     new MembershipMetrics(foothold).bindTo(foothold.registry());
     control.watch(_ -> List.of(keeping, moving).forEach(Chore::wake));
+  }
+
+  public DiskRoom diskRoom() {
+    return diskRoom;
   }
 
   public Administration administration() {

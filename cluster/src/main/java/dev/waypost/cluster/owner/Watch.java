@@ -6,6 +6,7 @@ import dev.waypost.cluster.raft.Follower;
 import dev.waypost.cluster.raft.RaftGroup;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Crew;
+import dev.waypost.cluster.shard.DiskSpace;
 import dev.waypost.cluster.shard.Report;
 import dev.waypost.cluster.shard.Surroundings;
 import java.time.Duration;
@@ -38,12 +39,7 @@ final class Watch {
         node.disk().isFull()
             ? Optional.of(self.node())
             : crew.withFullDisk().filter(_ -> !isMajority(1 + withRoom(crew).size(), crew));
-    return full.map(
-            id ->
-                new RefusedException(
-                    Reason.DISK_FULL,
-                    "the disk of node %s is nearly full: free some room, set a retention or add nodes"
-                        .formatted(id)))
+    return full.map(id -> new RefusedException(Reason.DISK_FULL, DiskSpace.refusal(id)))
         .orElse(null);
   }
 

@@ -116,6 +116,12 @@ final class ShardWork implements AutoCloseable {
         || steadyMillis.getAsLong() < resumesMillis) {
       return false;
     }
+    Optional<String> fullDisk =
+        mayPublish && owner != null ? owner.objectionTo(new byte[0]) : Optional.empty();
+    if (fullDisk.isPresent()) {
+      report = report.waitingFor(fullDisk.get());
+      return false;
+    }
     try {
       report = next(mayPublish).waitingFor(null);
     } catch (LimitException _) {

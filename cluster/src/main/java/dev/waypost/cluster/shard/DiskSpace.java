@@ -1,5 +1,6 @@
 package dev.waypost.cluster.shard;
 
+import dev.waypost.cluster.peer.NodeId;
 import java.io.File;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
@@ -7,8 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /// The room left on the node's disk, as of the last [#measure].
 ///
-/// Positions are refused while some is still left, so that checkpoints, retention and the other
-/// groups' logs can go on and free more.
+/// Positions and edits are refused while some is still left, so that checkpoints, retention and the
+/// other groups' logs can go on and free more.
 public final class DiskSpace {
   private static final long LARGEST_SEGMENT_BYTES = 64 << 20;
 
@@ -22,6 +23,12 @@ public final class DiskSpace {
   public DiskSpace(File folder) {
     this.folder = folder;
     measure();
+  }
+
+  /// The words that refuse something for a node's disk.
+  public static String refusal(NodeId node) {
+    return "the disk of node %s is nearly full: free some room, set a retention or add nodes"
+        .formatted(node);
   }
 
   public void measure() {
@@ -47,7 +54,7 @@ public final class DiskSpace {
     }
   }
 
-  long freeBytes() {
+  public long freeBytes() {
     return freeBytes;
   }
 
@@ -55,7 +62,7 @@ public final class DiskSpace {
     return totalBytes;
   }
 
-  long reserveBytes() {
+  public long reserveBytes() {
     return Math.clamp(totalBytes / 20, 32L << 20, 2L << 30);
   }
 

@@ -11,6 +11,7 @@ import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.limit.Limit;
 import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.cluster.shard.Memberships;
 import dev.waypost.model.Provision;
 import dev.waypost.server.problem.Problem;
@@ -48,7 +49,7 @@ final class GroupEdit {
     return "groups of " + operator;
   }
 
-  void commit(Control control, OperatorLimits limits, GroupMemory memory) {
+  void commit(Control control, OperatorLimits limits, GroupMemory memory, DiskRoom disks) {
     var groups = new DeviceGroups(control.refresh(), operator);
     if (!Level.rules(groups.view()).has(Provision.HOURS_GROUPS_AND_SHARED_SITES)) {
       throw new Problem(409, "groups can be made once every node has been upgraded");
@@ -56,6 +57,7 @@ final class GroupEdit {
     long moreBytes = bytesOfJoining(groups);
     if (moreBytes > 0) {
       memory.requireRoom(operator, moreBytes);
+      disks.take(moreBytes);
     }
     int first = 0;
     long bytes = 0;

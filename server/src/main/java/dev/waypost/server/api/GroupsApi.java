@@ -13,6 +13,7 @@ import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.group.GroupKeeper;
 import dev.waypost.cluster.group.GroupMemory;
 import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.model.Ids;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /// `/v1/groups`: an operator's groups of devices.
 public record GroupsApi(
-    Control control, GroupKeeper keeper, GroupMemory memory, OperatorLimits limits) {
+    Control control,
+    GroupKeeper keeper,
+    GroupMemory memory,
+    OperatorLimits limits,
+    DiskRoom disks) {
   record Whole(@Nullable List<@Nullable String> devices) {}
 
   record Patch(@Nullable List<@Nullable String> add, @Nullable List<@Nullable String> remove) {}
@@ -79,7 +84,7 @@ public record GroupsApi(
   }
 
   private void save(Call call, GroupEdit edit) {
-    edit.commit(new RequestControl(control, call), limits, memory);
+    edit.commit(new RequestControl(control, call), limits, memory, disks);
     call.json(status(), brief(new DeviceGroups(control.view(), call.operator()), nameIn(call)));
   }
 

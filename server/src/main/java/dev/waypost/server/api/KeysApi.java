@@ -21,7 +21,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/keys`: making, listing and revoking an operator's keys, and replacing the admin key.
-public record KeysApi(Keys keys) {
+///
+/// @param takeRoom throws if the disks have no room for one more
+public record KeysApi(Keys keys, Runnable takeRoom) {
   record Wanted(
       @Nullable List<@Nullable Scope> scopes,
       @Nullable String label,
@@ -73,6 +75,7 @@ public record KeysApi(Keys keys) {
     if (!label.isEmpty()) {
       Ids.encode("label", label);
     }
+    takeRoom.run();
     Keys.Issued issued =
         keys.actingFor(call)
             .issue(call.operator(), scopes, label, Boolean.TRUE.equals(wanted.ignoreOperator()));

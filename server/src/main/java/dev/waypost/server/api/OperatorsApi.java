@@ -8,6 +8,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import dev.waypost.catalog.SavedZones;
 import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ErasureOrders;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.cluster.query.ClusterQueries;
 import dev.waypost.geo.zone.OperatorSettings;
 import dev.waypost.geo.zone.Tuning;
@@ -85,6 +86,7 @@ public record OperatorsApi(
           "operator '%s' exists and is %s; PUT /v1/operators/{name} changes that"
               .formatted(settings.name(), existing.get().strict() ? "strict" : "not strict"));
     }
+    edits.disks().take(DiskRoom.LEAST_BYTES);
     if (!edits.inForce(edits.catalog().configure(call.asker(), settings))) {
       throw Problem.unavailable("the operator is saved, but some shard has yet to learn of it");
     }
@@ -97,6 +99,7 @@ public record OperatorsApi(
   private void configure(Call call) {
     var settings =
         new OperatorSettings(checked(call.pathParam("name")), call.body(Rules.class).strict());
+    edits.disks().take(DiskRoom.LEAST_BYTES);
     answerSaved(call, settings.name(), edits.catalog().configure(call.asker(), settings));
   }
 
@@ -109,6 +112,7 @@ public record OperatorsApi(
       throw Problem.badRequest(
           "give default_accuracy_m or silent_after_s, with 0 for none, or outage_wait_s");
     }
+    edits.disks().take(DiskRoom.LEAST_BYTES);
     answerSaved(call, name, edits.catalog().tune(call.asker(), name, tuning));
   }
 

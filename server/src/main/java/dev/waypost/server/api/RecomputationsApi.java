@@ -82,6 +82,7 @@ public record RecomputationsApi(
       throw Problem.badRequest("zones and devices may take 32 KiB together; name fewer, or none");
     }
     devices.forEach(device -> names.requireDevice(call.operator(), device));
+    edits.disks().take(MOST_ORDER_BYTES);
     call.json(
         201,
         shown(

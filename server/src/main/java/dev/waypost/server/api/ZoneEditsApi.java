@@ -173,6 +173,7 @@ public record ZoneEditsApi(
     requireMatch(call, saved, zone, expectedRevision(call));
     boolean anyPending = found != null && (!inForce || !found.pending().isEmpty());
     StagedZones staged = edits.catalog().stage().addAll(anyPending ? List.of(zone) : List.of());
+    edits.disks().takeFromReserve(staged.bytes());
     finish(
         call,
         zone,
@@ -192,6 +193,7 @@ public record ZoneEditsApi(
 
   private EditOutcome save(
       Call call, StagedZones staged, @Nullable Integer expected, boolean counted) {
+    edits.takeRoomFor(staged);
     Supplier<EditOutcome> edit =
         () -> edits.catalog().edit(call.asker(), staged, expected, EditRules.SCHEDULE);
     return counted ? uploads.quotas.withRoom(staged, edit) : edit.get();

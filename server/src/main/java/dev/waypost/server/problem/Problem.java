@@ -8,6 +8,7 @@ import dev.waypost.cluster.feed.ExpiredCursorException;
 import dev.waypost.cluster.feed.LostCursorException;
 import dev.waypost.cluster.group.DeviceGroups;
 import dev.waypost.cluster.limit.LimitException;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.cluster.peer.PeerException;
 import dev.waypost.cluster.query.UnansweredException;
 import dev.waypost.cluster.recompute.HistoryImports;
@@ -70,6 +71,7 @@ public final class Problem extends WaypostException {
       case WaypostException e -> new Problem(e.status(), detail(e), e.retryAfter());
       case LimitException e ->
           (e.isPassing() ? overloaded(detail(e)) : forbidden(detail(e))).with("limit", e.limit());
+      case DiskRoom.FullException e -> new Problem(UNAVAILABLE, detail(e), Duration.ofSeconds(2));
       case HistoryImports.NoRoomException e -> overloaded(detail(e));
       case Recomputations.ConflictException e -> new Problem(409, detail(e));
       case DeviceGroups.UnknownException e -> notFound(detail(e));

@@ -13,6 +13,7 @@ import dev.waypost.cluster.control.CountedRows;
 import dev.waypost.cluster.feed.Feed;
 import dev.waypost.cluster.feed.FeedCursor;
 import dev.waypost.cluster.group.DeviceGroups;
+import dev.waypost.cluster.membership.DiskRoom;
 import dev.waypost.server.auth.RequestControl;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.auth.SeenOperators;
@@ -29,7 +30,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// `/v1/sinks`: adding, watching, changing and removing sinks, and redelivery.
-public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks networks) {
+public record SinksApi(
+    Control control, Feed feed, Sinks sinks, SinkNetworks networks, DiskRoom disks) {
   private static final int MAX_PER_OPERATOR = 20;
   private static final Duration USUAL_OVERLAP = Duration.ofDays(1);
   private static final Duration LONGEST_OVERLAP = Duration.ofDays(30);
@@ -64,6 +66,7 @@ public record SinksApi(Control control, Feed feed, Sinks sinks, SinkNetworks net
       call.caller().require(Scope.ADMIN);
     }
     String operator = operatorOf(call, request);
+    disks.take(DiskRoom.LEAST_BYTES + call.body().length);
     Sink sink =
         request.toSink(
             HexFormat.of()

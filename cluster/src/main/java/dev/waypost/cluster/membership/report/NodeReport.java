@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// @param stopping it is handing over its groups, and must be given none
 /// @param overloaded more is offered to its shards than they can take
 /// @param lateShare the share of the last seconds for which that was so; 0 from release 0.5.0
+/// @param diskReserveBytes 0 from release 0.6.0
 /// @param diskFull it has less than its reserve free, so its shards are sent no entries
 /// @param cpuLoad see [CpuLoad]
 /// @param loggedBytes all that its shards have logged while it owned them
@@ -39,6 +40,7 @@ public record NodeReport(
     boolean overloaded,
     double lateShare,
     long diskFreeBytes,
+    long diskReserveBytes,
     boolean diskFull,
     double cpuLoad,
     long loggedBytes,

@@ -176,6 +176,7 @@ public final class Reports {
 
   public NodeReport own() {
     List<NodeReport.Replica> replicas = raft.groups().stream().map(this::describe).toList();
+    var disk = new DiskSpace(folder.toFile());
     return new NodeReport(
         listen,
         VERSION,
@@ -184,8 +185,9 @@ public final class Reports {
         stopping,
         overloaded.getAsBoolean(),
         lateShare.get(),
-        folder.toFile().getUsableSpace(),
-        new DiskSpace(folder.toFile()).isFull(),
+        disk.freeBytes(),
+        disk.reserveBytes(),
+        disk.isFull(),
         CpuLoad.MACHINE.get(),
         raft.groups().stream()
             .filter(group -> GroupPlacement.isShard(group.name()))

@@ -22,7 +22,7 @@ class CensusTest {
   private static final Address ANYWHERE = new Address("host", 1);
   private static final NodeReport REPORT =
       new NodeReport(
-          ANYWHERE, "", 0, 0, false, false, 0, 0, false, 0, 0, List.of(), List.of(), List.of(),
+          ANYWHERE, "", 0, 0, false, false, 0, 0, 0, false, 0, 0, List.of(), List.of(), List.of(),
           false, Set.of(), false, false, Map.of(), null);
 
   private final Set<NodeId> down = new HashSet<>();
@@ -49,6 +49,7 @@ class CensusTest {
             0,
             false,
             false,
+            0,
             0,
             0,
             false,
@@ -81,6 +82,7 @@ class CensusTest {
             0,
             false,
             false,
+            0,
             0,
             0,
             false,

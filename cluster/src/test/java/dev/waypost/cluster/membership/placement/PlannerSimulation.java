@@ -149,6 +149,7 @@ final class PlannerSimulation {
               late,
               late ? 1 : 0,
               0,
+              0,
               false,
               load,
               0,

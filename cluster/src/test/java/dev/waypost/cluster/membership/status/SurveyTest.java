@@ -233,6 +233,7 @@ class SurveyTest {
         false,
         0,
         0,
+        0,
         full,
         0,
         0,
