@@ -117,14 +117,15 @@ class JobZonesIT {
         {"type": "Feature", "properties": {"radius_m": 200},
          "geometry": {"type": "Point", "coordinates": [21, 52]}}
         """);
+    String body =
+        method.equals("PUT") ? "-H 'Content-Type: application/geo+json' -d @zone.json" : "";
     String curl =
         """
         curl -s -w '%%{http_code}' -X %s -H "Authorization: Bearer $WAYPOST_KEY" %s \\
           "${WAYPOST_URL%%%%,*}/v1/zones/%s?operator=acme"
-        """;
-    String body =
-        method.equals("PUT") ? "-H 'Content-Type: application/geo+json' -d @zone.json" : "";
-    return String.join("", shell.lines(curl.formatted(method, body, zone)));
+        """
+            .formatted(method, body, zone);
+    return String.join("", shell.lines(curl));
   }
 
   /// Each stands in the zone, and reports twice a second.

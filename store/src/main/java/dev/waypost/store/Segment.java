@@ -47,12 +47,14 @@ final class Segment<H extends Head> {
   }
 
   /// Waits for a write that is under way, however it ends.
-  void awaitWrite() {
+  void awaitWrite(SegmentFolder folder) {
     CompletableFuture<Void> current;
     synchronized (this) {
       current = writing;
     }
-    current.exceptionally(_ -> null).join();
+    if (!current.isDone()) {
+      folder.await(() -> current.exceptionally(_ -> null).join());
+    }
   }
 
   private void writeNow(SegmentFolder folder) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class SegmentFolder {
   private static final String UNFINISHED = ".tmp";
 
   private final Path path;
+  private volatile Consumer<Runnable> waiter = Runnable::run;
   private final ArchiveReads archive;
 
   /// As in [Manifest#lengths], for all the manifests in use.
@@ -282,6 +284,15 @@ public final class SegmentFolder {
     return segment.isArchived()
         ? archive.open(segment)
         : PageReader.of(file(segment), lengthOf(segment), use);
+  }
+
+  /// `waiter` is handed each wait for an earlier segment's write, and must run it on that thread.
+  public void awaitWritesWith(Consumer<Runnable> waiter) {
+    this.waiter = waiter;
+  }
+
+  void await(Runnable wait) {
+    waiter.accept(wait);
   }
 
   /// The size of a segment's file, or 0 if it has none at the moment.

@@ -34,7 +34,7 @@ record SegmentReads(
   }
 
   boolean forEachPart(SegmentId segment, Visitor<Pack.Part> visitor) throws IOException {
-    return DiskThreads.run(() -> readParts(segment, Use.CACHED, visitor));
+    return DiskThreads.run(segment.isArchived(), () -> readParts(segment, Use.CACHED, visitor));
   }
 
   private boolean readParts(SegmentId segment, Use use, Visitor<Pack.Part> visitor)

@@ -169,7 +169,7 @@ final class SegmentSeries<H extends Head> {
   /// Waits for the segment before it, so a slow disk slows the shard down and does not fill memory.
   private void write(Segment<H> segment) {
     if (lastWritten != null) {
-      lastWritten.awaitWrite();
+      lastWritten.awaitWrite(folder);
     }
     lastWritten = segment;
     var _ = leasedUntil(lease(), segment.write(folder, background));

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// Every position that one shard replica has saved and every alert that it has logged.
 ///
 /// The shard's apply thread calls [#append], [#amend], [#retain], [#cut], [#narrow] and
-/// [#checkpoint], none of which touches the disk. Any thread may call the rest. What comes after
-/// the last checkpoint is not durable here: the shard appends it again from its log after a
-/// restart.
+/// [#checkpoint], none of which touches the disk. A cut waits for the last cut's write, though. Any
+/// thread may call the rest. What comes after the last checkpoint is not durable here: the shard
+/// appends it again from its log after a restart.
 public final class ShardHistory {
   private final SegmentFolder folder;
   private final SegmentSizes sizes;

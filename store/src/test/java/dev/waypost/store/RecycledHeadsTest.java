@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,24 @@ class RecycledHeadsTest {
         .positions()
         .forEachLiveSince(since, row -> latitudes.add(row.latE7()));
     assertThat(latitudes.equals(Collections.nCopies(ROWS, 10_000_000))).isTrue();
+  }
+
+  @Test
+  void onlyAWaitForAWriteUnderWayGoesThroughTheWaiter() {
+    var waits = new AtomicInteger();
+    folder.awaitWritesWith(
+        wait -> {
+          waits.incrementAndGet();
+          runWrites();
+          wait.run();
+        });
+    append(rowsAt(1));
+    history.cut();
+    assertThat(waits).hasValue(0);
+
+    append(rowsAt(2));
+    history.cut();
+    assertThat(waits).hasValue(1);
   }
 
   private void fillAndCut(PositionBatch rows) {

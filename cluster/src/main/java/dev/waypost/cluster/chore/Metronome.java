@@ -50,8 +50,16 @@ final class Metronome {
       isLast = --sleepers == 0;
     }
     if (isLast) {
-      POOL.execute(this::keepTime);
+      callRelief();
     }
     return true;
+  }
+
+  private void callRelief() {
+    try {
+      POOL.execute(this::keepTime);
+    } catch (OutOfMemoryError _) {
+      // The system has no thread to give. This one goes on alone, and asks again at the next tick.
+    }
   }
 }

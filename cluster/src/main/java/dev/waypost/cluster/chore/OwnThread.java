@@ -22,7 +22,7 @@ final class OwnThread implements Schedule {
           wakeUps.drainPermits();
         }
       } catch (InterruptedException _) {
-        return;
+        // It was meant for the last round alone.
       }
     }
   }

@@ -13,6 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// The schedules of many chores. Waking a thread costs more than most rounds do, so all the brief
 /// ones that are due at a tick run in turn on one thread, the briefest first. A round that is
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Ticker {
   static final Duration TICK = Duration.ofMillis(50);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
   private static final long BRIEF_NANOS = Duration.ofMillis(2).toNanos();
 
   /// A long round counts for a part in so many less after each later one.
@@ -98,6 +101,7 @@ final class Ticker {
     private final long pauseNanos;
     private final Runnable round;
     private final CountDownLatch ended = new CountDownLatch(1);
+    private volatile boolean lacksThread;
     private boolean isWoken;
     private boolean isStopped;
 
@@ -108,15 +112,37 @@ final class Ticker {
       this.round = round;
     }
 
+    /// If the system has no thread to give, the round is due again at the next tick.
     void runApart() {
-      threads.execute(
-          () -> {
-            Thread thread = Thread.currentThread();
-            String usual = thread.getName();
-            thread.setName(name);
-            run();
-            thread.setName(usual);
-          });
+      try {
+        threads.execute(this::runUnderItsName);
+        lacksThread = false;
+      } catch (OutOfMemoryError | RuntimeException e) {
+        if (!lacksThread) {
+          LOG.error("Cannot {} until a thread can be started: {}", name, e.toString());
+        }
+        lacksThread = true;
+        putOff();
+      }
+    }
+
+    private void runUnderItsName() {
+      Thread thread = Thread.currentThread();
+      String usual = thread.getName();
+      thread.setName(name);
+      run();
+      thread.setName(usual);
+    }
+
+    private void putOff() {
+      synchronized (Ticker.this) {
+        if (isStopped) {
+          ended.countDown();
+        } else {
+          dueTick = tickAt(nanoTime.getAsLong()) + 1;
+          pausing.add(this);
+        }
+      }
     }
 
     void run() {

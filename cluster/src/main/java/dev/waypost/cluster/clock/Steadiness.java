@@ -3,7 +3,7 @@ package dev.waypost.cluster.clock;
 import java.time.Duration;
 
 /// How long this node's clock has run with no leap forward. A start counts as one, since it looks
-/// the same whether the time has passed or the machine has booted with a wrong date. For one
+/// the same whether the time has passed or the machine has booted with a wrong date. Safe for any
 /// thread.
 public final class Steadiness {
   /// Time enough for a machine that has just booted to set its clock from the network.
@@ -21,7 +21,7 @@ public final class Steadiness {
   }
 
   /// Whether the clock has stood long enough for history to be dropped as older than `age`.
-  public boolean vouchesFor(Duration age, ClockReading now) {
+  public synchronized boolean vouchesFor(Duration age, ClockReading now) {
     if (now.wallMicros() - last.nearest(now.wallMicros(), now.heardNanos()) > LEAP_MICROS) {
       sinceNanos = now.heardNanos();
     }

@@ -29,6 +29,10 @@ public final class ReadTurns {
 
   private static final long BRIEF_NANOS = 2_000_000;
   private static final int ASKING_PER_CORE = 4;
+
+  /// Each takes a thread of the system, also while it waits for a slow disk.
+  static final int MOST_SCANS = 256;
+
   private static final double BUSY = 0.75;
   private static final double LEAST_SHARE = 0.15;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -52,6 +56,7 @@ public final class ReadTurns {
     }
   }
 
+  private final Semaphore scanning = new Semaphore(MOST_SCANS, true);
   private final int cores;
   private final Map<String, Account> accounts = new ConcurrentHashMap<>();
   private double share = 1;
@@ -102,13 +107,26 @@ public final class ReadTurns {
     }
     try {
       pay(operator, 0);
-      return brief && !account.lastWasLong
-          ? timedHere(account, work)
-          : SCANS.submit(() -> timed(account, work)).get();
+      return brief && !account.lastWasLong ? timedHere(account, work) : scan(account, work);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof Exception cause ? cause : e;
     } finally {
       account.running.release();
+    }
+  }
+
+  private <T> T scan(Account account, Callable<T> work) throws Exception {
+    if (!scanning.tryAcquire(LONGEST_WAIT.toNanos(), NANOSECONDS)) {
+      throw new LimitException(
+          Limit.READERS.key(),
+          "this node is at the limit '%s': %d reads are under way"
+              .formatted(Limit.READERS.key(), MOST_SCANS),
+          true);
+    }
+    try {
+      return SCANS.submit(() -> timed(account, work)).get();
+    } finally {
+      scanning.release();
     }
   }
 

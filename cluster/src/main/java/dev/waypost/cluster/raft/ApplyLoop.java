@@ -50,6 +50,7 @@ final class ApplyLoop {
   private final Machine machine;
   private final SaveFile save;
   private final Thread thread;
+  private final CheckpointRetries retries = new CheckpointRetries();
 
   /// By index: the machine's reply to an entry, or nothing if only the moment matters.
   private final ConcurrentSkipListMap<Long, CompletableFuture<byte[]>> waiting =
@@ -335,8 +336,8 @@ final class ApplyLoop {
       first.getValue().complete(first.getKey() == index ? reply : NO_REPLY);
     }
     serveIfReady();
-    if ((behind || !writing.isCompletedExceptionally())
-        && writing.isDone()
+    if (writing.isDone()
+        && retries.isDue(System.nanoTime())
         && machine.wantsCheckpoint(entriesSince, bytesSince, savedBytes)
         && replica.appenders().stream().noneMatch(PeerAppender::holdsCheckpoint)) {
       var _ = startCheckpoint();
@@ -504,7 +505,9 @@ final class ApplyLoop {
           });
       onSaved(header);
       capture.saved();
-    } catch (IOException | RuntimeException e) {
+      retries.onSuccess();
+    } catch (IOException | RuntimeException | Error e) {
+      retries.onFailure(System.nanoTime());
       if (e instanceof DamageException) {
         replica.fail(e);
       } else if (!stopping) {

@@ -1,6 +1,8 @@
 package dev.waypost.cluster.shard;
 
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -33,6 +35,7 @@ public final class Cores {
   private final CheckpointTurns checkpoints;
   private final Semaphore loading;
   private final Semaphore turns;
+  private final Set<Thread> holders = ConcurrentHashMap.newKeySet();
   private volatile long surplusNanos = System.nanoTime() - SURPLUS_LASTS.toNanos();
   private volatile long liveLateNanos = surplusNanos;
   private long takeoverNanos = System.nanoTime() - TAKEOVER_STEP.toNanos();
@@ -63,7 +66,25 @@ public final class Cores {
       return this::noteTakeover;
     }
     turns.acquireUninterruptibly();
-    return turns::release;
+    holders.add(Thread.currentThread());
+    return () -> {
+      holders.remove(Thread.currentThread());
+      turns.release();
+    };
+  }
+
+  /// Runs a wait for the disk. If this thread has a [#turnFor], another may use it meanwhile.
+  void awaitAside(Runnable wait) {
+    if (!holders.contains(Thread.currentThread())) {
+      wait.run();
+      return;
+    }
+    turns.release();
+    try {
+      wait.run();
+    } finally {
+      turns.acquireUninterruptibly();
+    }
   }
 
   /// A turn for one of the [Helpers], if one is free and nobody waits. A follower's leave the last

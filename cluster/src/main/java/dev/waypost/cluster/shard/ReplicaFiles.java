@@ -52,6 +52,7 @@ final class ReplicaFiles {
               background,
               new EarlyExpiry(folder()).goneFrom(preamble.manifest()));
       history.folder().compareWith(node.segments().copiesIn(name));
+      history.folder().awaitWritesWith(node.cores()::awaitAside);
       var spill = new FileSpill(folder(), node.disk(), () -> node.raft().groups().size());
       return new ShardState(preamble, history, node.catalog(), spill);
     } catch (DamagedSegmentException e) {

@@ -17,7 +17,10 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /// files that nobody reads, and repair from the other replicas.
 public final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final Duration EXPIRY_PAUSE = Duration.ofSeconds(1);
   private static final Duration NOTE_PAUSE = Duration.ofMillis(250);
   private static final Duration SCRUB_PAUSE = Duration.ofSeconds(2);
   private static final Duration FIRST_SCRUB = Duration.ofMinutes(10);
@@ -38,6 +42,10 @@ public final class Upkeep implements AutoCloseable {
   private final Expiry expiry;
   private final Counter repaired;
   private final List<Chore> chores;
+
+  /// Each shard has a chore to itself, so one whose entries are slow holds up no other.
+  private final Map<Shard, Chore> expiring = new ConcurrentHashMap<>();
+
   private final Deque<Unscrubbed> unscrubbed = new ArrayDeque<>();
   private final Set<SegmentId> unrepaired = new HashSet<>();
   private volatile boolean closed;
@@ -73,7 +81,7 @@ public final class Upkeep implements AutoCloseable {
     }
     chores =
         List.of(
-            new Chore("apply retention", Duration.ofSeconds(1), this::expire),
+            new Chore("weigh history", EXPIRY_PAUSE, this::expire),
             new Chore(
                 "note the time",
                 NOTE_PAUSE,
@@ -89,14 +97,29 @@ public final class Upkeep implements AutoCloseable {
   private void expire() {
     expiry.refuseOverQuota();
     expiry.tellOfOverflow();
-    for (Shard shard : shards.local()) {
-      try {
-        if (!closed && shard.isOwner()) {
-          expiry.applyTo(shard);
-        }
-      } catch (IOException | RuntimeException e) {
-        LOG.info("Retention in shard {} is put off: {}", shard.slots(), Peers.messageOf(e));
+    followShards();
+  }
+
+  private void followShards() {
+    List<Shard> local = closed ? List.of() : shards.local();
+    for (Shard shard : List.copyOf(expiring.keySet())) {
+      if (!local.contains(shard)) {
+        Objects.requireNonNull(expiring.remove(shard)).stop();
       }
+    }
+    for (Shard shard : local) {
+      expiring.computeIfAbsent(
+          shard, _ -> new Chore("apply retention", EXPIRY_PAUSE, () -> expire(shard)));
+    }
+  }
+
+  private void expire(Shard shard) {
+    try {
+      if (!closed && shard.isOwner()) {
+        expiry.applyTo(shard);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Retention in shard {} is put off: {}", shard.slots(), Peers.messageOf(e));
     }
   }
 
@@ -165,5 +188,7 @@ public final class Upkeep implements AutoCloseable {
   public void close() {
     closed = true;
     chores.forEach(Chore::close);
+    expiring.values().forEach(Chore::stop);
+    expiring.values().forEach(Chore::close);
   }
 }

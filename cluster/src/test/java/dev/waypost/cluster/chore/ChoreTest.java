@@ -44,4 +44,17 @@ class ChoreTest {
       gate.release(chores.size());
     }
   }
+
+  @Test
+  void anInterruptEndsOnlyItsRound() {
+    var rounds = new AtomicInteger();
+    Chore.Task task =
+        () -> {
+          rounds.incrementAndGet();
+          Thread.currentThread().interrupt();
+        };
+    try (var _ = Chore.punctual("count", Duration.ofMillis(1), task)) {
+      await().until(() -> rounds.get() > 2);
+    }
+  }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import org.junit.jupiter.api.Test;
 
 /// On one thread, with a clock that only the test moves.
@@ -13,7 +14,8 @@ class TickerTest {
   private final Queue<Runnable> givenThreads = new ArrayDeque<>();
   private final List<String> rounds = new ArrayList<>();
   private long nanos;
-  private final Ticker ticker = new Ticker(() -> nanos, givenThreads::add);
+  private boolean hasThreads = true;
+  private final Ticker ticker = new Ticker(() -> nanos, this::giveThread);
   private Runnable during = () -> {};
 
   @Test
@@ -122,5 +124,28 @@ class TickerTest {
       givenThreads.remove().run();
     }
     return List.copyOf(rounds);
+  }
+
+  @Test
+  void aRoundThatGetsNoThreadIsDueAgainAndHoldsUpNoOther() {
+    during = () -> nanos += 20_000_000;
+    add("slow", 1, 100);
+    during = () -> {};
+    add("brief", 1, 100);
+
+    hasThreads = false;
+    assertThat(tick()).containsExactly("brief");
+    assertThat(tick()).containsExactly("brief");
+    hasThreads = true;
+    tick();
+
+    assertThat(runGivenThreads()).containsExactly("slow");
+  }
+
+  private void giveThread(Runnable task) {
+    if (!hasThreads) {
+      throw new RejectedExecutionException("unable to create native thread");
+    }
+    givenThreads.add(task);
   }
 }

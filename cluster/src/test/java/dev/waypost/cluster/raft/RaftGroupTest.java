@@ -902,4 +902,18 @@ class RaftGroupTest {
     group.write(1, 1);
     await().during(Duration.ofSeconds(1)).until(() -> !first.isCaughtUp());
   }
+
+  @Test
+  void aCheckpointThatFailsIsTriedAgainOnlyAfterAPause() {
+    group.makeLeader(A);
+    TestGroup.Lines machine = group.node(A).machine();
+    machine.refusesCheckpoints = true;
+    machine.checkpointsEachEntry = true;
+    while (machine.refusedNanos.size() < 3) {
+      group.write(1, 1);
+    }
+
+    assertThat(Duration.ofNanos(machine.refusedNanos.get(2) - machine.refusedNanos.get(0)))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(1_500));
+  }
 }

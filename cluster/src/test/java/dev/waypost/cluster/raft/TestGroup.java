@@ -55,6 +55,8 @@ final class TestGroup implements AutoCloseable {
     volatile Optional<Capture> ending = Optional.empty();
     volatile Runnable onRestore = () -> {};
     volatile boolean checkpointsEachEntry;
+    volatile boolean refusesCheckpoints;
+    final List<Long> refusedNanos = new CopyOnWriteArrayList<>();
     volatile Fetch fetch = (_, _) -> {};
 
     @Override
@@ -136,6 +138,10 @@ final class TestGroup implements AutoCloseable {
     public Capture capture() {
       byte[] text = String.join("\n", lines).getBytes(UTF_8);
       return out -> {
+        if (refusesCheckpoints) {
+          refusedNanos.add(System.nanoTime());
+          throw new IOException("File too large");
+        }
         new DataOutputStream(out).writeInt(text.length);
         out.write(text);
         for (int i = 0; i < paddingMib; i++) {

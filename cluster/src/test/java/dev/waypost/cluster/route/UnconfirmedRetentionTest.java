@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +119,75 @@ class UnconfirmedRetentionTest {
         assertThat(System.currentTimeMillis()).isGreaterThanOrEqualTo(sureMillis + 1_000);
       }
     }
+  }
+
+  @Test
+  void aShardThatIsHeldUpHoldsUpNoOthersRetention(@TempDir Path folder) throws IOException {
+    var control = new MemoryControl();
+    new RetentionPolicy(1L, null, null, null, null, null, null).saveTo(control);
+    var released = new CompletableFuture<Void>();
+    var heldUp = new AtomicReference<Shard>();
+    try (var cluster = new TestShards(folder)) {
+      NodeId id = ownerOfBothHalves(cluster);
+      TestShards.Node node = cluster.nodes.get(id);
+      for (Shard shard : node.shards().local()) {
+        await().ignoreExceptions().untilAsserted(() -> cluster.send(shard.slots()));
+        shard.log(new Command.Checkpoint(true, false)).join();
+        await().until(() -> !shard.history().segments().isEmpty());
+      }
+      try (var _ =
+          new Upkeep(
+              node.shards(),
+              control,
+              new SureTime(control, System::currentTimeMillis, System::nanoTime),
+              id,
+              shard -> {
+                if (heldUp.compareAndSet(null, shard)) {
+                  released.join();
+                }
+                return Map.of();
+              },
+              node.metrics())) {
+        await()
+            .until(
+                () ->
+                    node.shards().local().stream()
+                        .anyMatch(shard -> shard.history().segments().isEmpty()));
+        released.complete(null);
+      }
+    } finally {
+      released.complete(null);
+    }
+  }
+
+  private static NodeId ownerOfBothHalves(TestShards cluster) {
+    int middle = SlotRange.SLOTS / 2;
+    await()
+        .ignoreExceptions()
+        .until(
+            () ->
+                cluster
+                        .nodes
+                        .get(cluster.owner(TestShards.FIRST))
+                        .shards()
+                        .split(TestShards.FIRST, middle)
+                        .join()
+                    == null);
+    NodeId id = cluster.owner(TestShards.FIRST);
+    await().until(() -> cluster.nodes.get(id).shards().local().size() == 2);
+    for (Shard half : cluster.nodes.get(id).shards().local()) {
+      await()
+          .until(
+              () -> {
+                NodeId owner = cluster.owner(half.group());
+                if (!owner.equals(id)) {
+                  var _ =
+                      cluster.nodes.get(owner).raft().group(half.group()).transferLeadership(id);
+                }
+                return owner.equals(id);
+              });
+    }
+    return id;
   }
 
   private static boolean isEmpty(TestShards cluster, NodeId id) {

@@ -2,14 +2,16 @@ package dev.waypost.server.sink;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Gives a node's busy lanes their threads in turn, no faster than they get to read their pages.
 /// Safe for any thread.
@@ -30,6 +32,8 @@ final class LaneStarts implements AutoCloseable {
   static final int MOST_QUEUED = 2 * AT_ONCE;
 
   private static final Duration QUEUE_POLL = Duration.ofMillis(1);
+  private static final Duration PAUSE_AFTER_FAULT = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(LaneStarts.class);
 
   /// A lane that wants a thread.
   @FunctionalInterface
@@ -65,21 +69,35 @@ final class LaneStarts implements AutoCloseable {
   }
 
   private void run() {
-    List<Lane> some = new ArrayList<>();
+    Queue<Lane> some = new ArrayDeque<>();
     try {
       while (true) {
-        some.add(waiting.take());
-        TimeUnit.NANOSECONDS.sleep(nanosToWait.getAsLong());
-        awaitCarriers();
-        waiting.drainTo(some, AT_ONCE - 1);
-        var unread = new CountDownLatch(some.size());
-        some.forEach(lane -> lane.start(unread::countDown));
-        some.clear();
-        var _ = unread.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+        try {
+          startSome(some);
+        } catch (RuntimeException | Error e) {
+          LOG.error("Cannot start sinks for now", e);
+          // The one that failed goes last, so that it holds up no other.
+          waiting.addAll(some.stream().toList().reversed());
+          some.clear();
+          Thread.sleep(PAUSE_AFTER_FAULT);
+        }
       }
     } catch (InterruptedException _) {
       // It was closed.
     }
+  }
+
+  /// If it throws, `some` has the lanes that were taken and not started.
+  private void startSome(Queue<Lane> some) throws InterruptedException {
+    some.add(waiting.take());
+    TimeUnit.NANOSECONDS.sleep(nanosToWait.getAsLong());
+    awaitCarriers();
+    waiting.drainTo(some, AT_ONCE - 1);
+    var unread = new CountDownLatch(some.size());
+    for (; !some.isEmpty(); some.remove()) {
+      some.element().start(unread::countDown);
+    }
+    var _ = unread.await(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void awaitCarriers() throws InterruptedException {

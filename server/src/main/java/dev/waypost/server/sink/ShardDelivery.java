@@ -30,6 +30,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /// Delivers one shard's alerts to all sinks. One thread wakes the [SinkLane]s of the operators that
 /// have new alerts, and another saves the places of those that changed, so a sink with no alerts
@@ -151,7 +152,11 @@ final class ShardDelivery {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         CountDownLatch signal = shard.history().signals().next(null);
-        tell();
+        try {
+          tell();
+        } catch (RuntimeException | Error e) {
+          LOG.error("Cannot wake the sinks of shard {} for now", saved.slots(), e);
+        }
         if (awaitLanes()) {
           var _ = signal.await(IDLE_LOOK.toNanos(), TimeUnit.NANOSECONDS);
         }
@@ -223,8 +228,10 @@ final class ShardDelivery {
         save(target);
       } catch (InterruptedException _) {
         return;
-      } catch (ExecutionException | RuntimeException e) {
-        LOG.debug("The sinks' places in shard {} are not saved yet", saved.slots(), e);
+      } catch (ExecutionException | RuntimeException | Error e) {
+        LOG.atLevel(e instanceof Error ? Level.ERROR : Level.DEBUG)
+            .setCause(e)
+            .log("The sinks' places in shard {} are not saved yet", saved.slots());
         knowsNotes = false;
         LockSupport.parkNanos(ROUND.toNanos());
       }

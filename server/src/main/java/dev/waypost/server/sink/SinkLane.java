@@ -182,17 +182,36 @@ final class SinkLane {
 
   private void run(Runnable onRead) {
     unread = onRead;
+    try {
+      boolean more = takeTurn();
+      noteRead();
+      endTurn(more);
+    } catch (InterruptedException _) {
+      // The lane was stopped.
+      noteRead();
+    }
+  }
+
+  /// Returns whether there is more.
+  private boolean takeTurn() throws InterruptedException {
     try (var pages =
         new PageDelivery(outlet, ownership, inHand, failure -> error = failure.getMessage())) {
       boolean more = step(pages);
       while (more && !stopped && pages.isRecovering()) {
         more = step(pages);
       }
-      noteRead();
-      endTurn(more);
-    } catch (InterruptedException _) {
-      // The lane was stopped.
-      noteRead();
+      return more;
+    } catch (RuntimeException | Error e) {
+      pauseAfter(e);
+      return true;
+    }
+  }
+
+  private void pauseAfter(Throwable fault) throws InterruptedException {
+    if (!stopped) {
+      LOG.warn("Sink {} cannot go on in shard {}", sink().id(), shard.slots(), fault);
+      error = Peers.messageOf(fault);
+      Thread.sleep(PAUSE_AFTER_FAULT);
     }
   }
 
@@ -225,11 +244,7 @@ final class SinkLane {
       }
       return more;
     } catch (IOException | RuntimeException e) {
-      if (!stopped) {
-        LOG.warn("Sink {} cannot go on in shard {}", sink().id(), shard.slots(), e);
-        error = Peers.messageOf(e);
-        Thread.sleep(PAUSE_AFTER_FAULT);
-      }
+      pauseAfter(e);
       return true;
     }
   }

@@ -109,7 +109,7 @@ final class KafkaReader {
           recover();
         }
         read();
-      } catch (RuntimeException | LinkageError e) {
+      } catch (RuntimeException | Error e) {
         fail(e);
         LockSupport.parkNanos(RESTART_GAP.toNanos());
       }

@@ -78,4 +78,23 @@ class LaneStartsTest {
     }
     assertThat(waiting.getCount()).isZero();
   }
+
+  @Test
+  void aLaneThatCannotStartIsTriedAgainAndStopsNoOther() throws InterruptedException {
+    BlockingQueue<String> started = new LinkedBlockingQueue<>();
+    var hasFailed = new AtomicBoolean();
+    try (var starts = new LaneStarts(() -> 0, () -> 0, Duration.ofMillis(1))) {
+      starts.add(
+          _ -> {
+            if (!hasFailed.getAndSet(true)) {
+              throw new OutOfMemoryError("unable to create native thread");
+            }
+            started.add("first");
+          });
+      starts.add(_ -> started.add("second"));
+
+      assertThat(List.of(started.take(), started.take()))
+          .containsExactlyInAnyOrder("first", "second");
+    }
+  }
 }
