@@ -11,4 +11,5 @@
 
 - **Cost:** An open end takes four bytes more, under rules 7. A ruling on suspects cannot be taken up again, so the reading between two of them does not stop for credit, and is charged afterwards. That backlog has been read and paid for once before.
 - **Not built:** Ending the visit as soon as suspects lie beyond the margin. A glitch would then log an exit that cannot be taken back. Keeping the finished alerts in the open end would spare the second reading, but is one more place that erasures must reach.
+- **Wrong guess:** That the twin's margin was needed only for the margin itself. The test for having parked outside then ended the wait by the device's own, as seed 21,937 of 3,000 new ones showed against the model.
 - **Not tuned:** The five minutes. With no end, a receiver that has become good again would keep a parked truck's alerts back for a day.

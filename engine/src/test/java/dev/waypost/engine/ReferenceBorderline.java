@@ -175,10 +175,10 @@ final class ReferenceBorderline {
 
   /// Whether a device that had driven out of a pair's zone would have left it, by standing for so
   /// long where it is.
-  boolean wouldHaveLeft(Pair pair, int stoodMillis, boolean quiet) {
+  boolean wouldHaveLeft(Pair pair, float noise, int stoodMillis, boolean quiet) {
     Estimate place = new Estimate();
     place.setExact(device.place.latE7(), device.place.lonE7());
-    float sigma = device.place.noise() / 2.9f;
+    float sigma = noise / 2.9f;
     double error = sigma / Math.sqrt(1 + stoodMillis / 150_000.0);
     boolean parked = quiet ? stoodMillis > 0 : stoodMillis >= 60_000 && sigma <= 9;
     return parked

@@ -203,9 +203,10 @@ final class ReferenceModel {
     var at = pairs.place;
     float noise = Math.max(at.noise(), end.noise());
     int stoodMillis = TrackFilter.stoodMillis(track, 0);
-    return pair.keeps(pair.number, new ReferencePairs.Place(at.latE7(), at.lonE7(), noise))
+    return pair.number > 0
+        && pair.keeps(pair.number, new ReferencePairs.Place(at.latE7(), at.lonE7(), noise))
         && !(end.droveOut()
-            && pairs.borderline.wouldHaveLeft(pair, stoodMillis, second >= heardAt + 60));
+            && pairs.borderline.wouldHaveLeft(pair, noise, stoodMillis, second >= heardAt + 60));
   }
 
   /// Ends the waits of late visits, as at the end of a file.

@@ -175,6 +175,7 @@ class SimulationTest {
   @Test
   void alsoIfItsReceiverIsVeryNoisy() {
     compareLateVisitsWithTheWholeTrack(1_243);
+    forEach(LongStream.of(21_937, 22_693), SimulationTest::compareWithModel);
   }
 
   @Test

@@ -32,10 +32,9 @@ public final class Outskirts {
   public boolean keepStay(Device device, int zone, boolean droveOut, float marginMeters) {
     int revision = device.pinnedOr(zone, world.revisions.governing(zone, device.view(view)));
     place.setExact(device.placeLatE7(), device.placeLonE7());
-    place.noiseMeters = device.marginMeters();
+    place.noiseMeters = Math.max(marginMeters, device.marginMeters());
     return world.jobs.appliesTo(device, revision)
-        && margins.keeps(
-            revision, place.latE7, place.lonE7, Math.max(marginMeters, place.noiseMeters))
+        && margins.keeps(revision, place.latE7, place.lonE7, place.noiseMeters)
         && !(droveOut && hasParkedOutside(device, revision));
   }
 
