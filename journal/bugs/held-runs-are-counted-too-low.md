@@ -15,4 +15,4 @@
 
 - **Wrong guesses:** An earlier reading found the estimate "about right". That holds only for a run of one position.
 - **Cost:** An operator that holds such runs is refused sooner.
-- **Test:** `HeapCountTest` compares the count with a histogram of the live heap. They differed by 16 to 47%.
+- **Test:** `HeapCountTest` compares the count with a histogram of the live heap. They differed by 16 to 47%, and now by about 1%. It measures in a process of its own: beside other tests it was once 0.8 MB off, since the heap changes for other reasons there.

@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static dev.waypost.engine.Trip.OPERATOR;
 import static dev.waypost.engine.Trip.OUT;
 import static dev.waypost.engine.Trip.START_MILLIS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -10,6 +11,7 @@ import dev.waypost.engine.state.Usage;
 import dev.waypost.model.Position;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import javax.management.JMException;
@@ -39,11 +41,32 @@ class HeapCountTest {
     }
   }
 
+  /// It measures in a process of its own, as what other tests have left is freed at any time.
   @ParameterizedTest
   @EnumSource
   void heldPositionsAreCountedAsWhatTheyTake(Sequel sequel) throws Exception {
+    Process measuring =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HeapCountTest.class.getName(),
+                sequel.name())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(measuring.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(measuring.waitFor()).as(output).isZero();
+  }
+
+  static void main(String[] args) throws IOException, JMException {
+    Sequel sequel = Sequel.valueOf(args[0]);
     Trip trip = Trip.nearA();
     IntStream.rangeClosed(1, IN_ORDER).forEach(seq -> send(trip, seq));
+    var _ = takenBy(trip); // The first loads classes.
     long takenBefore = takenBy(trip);
     long countedBefore = usage(trip).heapBytes();
 
