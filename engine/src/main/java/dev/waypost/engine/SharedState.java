@@ -8,6 +8,7 @@ import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
+import dev.waypost.model.Provision;
 import dev.waypost.model.SlotRange;
 
 /// The part of a [Snapshot] that is no device's. An instance fills a new pipeline with it, and then
@@ -29,6 +30,9 @@ final class SharedState {
     pipeline.sweep.writeTo(out);
     pipeline.jobSweep.writeTo(out);
     pipeline.rollCall.writeTo(out.bytes);
+    if (world.has(Provision.THE_LOG_ALONE_DECIDES)) {
+      out.bytes.bool(world.askers.answered);
+    }
   }
 
   private static void writeCounters(Pipeline pipeline, ByteWriter out) {
@@ -63,6 +67,7 @@ final class SharedState {
     pipeline.sweep.readFrom(in);
     pipeline.jobSweep.readFrom(in);
     pipeline.rollCall.readFrom(head);
+    world.askers.answered = world.has(Provision.THE_LOG_ALONE_DECIDES) && head.bool();
     pipeline.table.reserve(size + size / 8);
   }
 

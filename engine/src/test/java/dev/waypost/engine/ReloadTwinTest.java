@@ -47,8 +47,9 @@ import org.junit.jupiter.api.Test;
 /// loaded from a save at random, with or without room on the heap, and its catalog runs ahead. For
 /// a long run, add `-Dseeds=1000`.
 class ReloadTwinTest {
-  /// These have an empty set of episodes, a stale flag, and an erasure after a tick with a delay.
-  private static final long[] SEEDS = {5, 8, 17, 20};
+  /// These have a stale flag, an empty set of episodes, an erasure after a tick with a delay, a
+  /// compaction just after a load, and one that ends a wait.
+  private static final long[] SEEDS = {5, 8, 20, 2_339, 2_540};
 
   private static final int TICKS = 600;
 

@@ -71,6 +71,12 @@ public final class CatalogChange {
     try {
       pipeline.silence.reclassifyAt(device, survivors);
       pipeline.waits.attend(device);
+      if (pipeline.world.has(Provision.THE_LOG_ALONE_DECIDES)
+          && !Handles.survive(device, survivors)) {
+        // A wait has ended, and its positions have met a revision that is dropped.
+        pipeline.silence.reclassifyAt(device, survivors);
+        pipeline.timers.wakeBy(device, pipeline.world.clock);
+      }
     } catch (RuntimeException e) {
       pipeline.onFault(device, e);
       pipeline.silence.reclassifyAt(device, survivors);
