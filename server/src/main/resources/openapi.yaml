@@ -748,6 +748,7 @@ paths:
       summary: "Make a group, or replace all of its devices"
       security: [key: [manage]]
       parameters:
+        - { name: If-None-Match, in: header, schema: { type: string }, description: "With *, only if there is no such group." }
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true

@@ -1,5 +1,7 @@
 // Requests to the node that served the page, for the signed-in key and the chosen operator.
 
+import { inPagesWords } from "./refusals.js";
+
 /** @typedef {Record<string, string | number | undefined>} Query */
 
 /** Zones beyond this much text are left for a closer view. */
@@ -49,7 +51,10 @@ async function request(path, query, init, read) {
     if (answer.ok) return await read(answer);
     const problem = await answer.json().catch(() => ({}));
     if (answer.status === 401) dispatchEvent(new Event("key-refused"));
-    throw new Refusal(answer.status, problem.detail ?? `The answer was ${answer.status} ${answer.statusText}.`);
+    throw new Refusal(
+      answer.status,
+      inPagesWords(problem.detail ?? `The answer was ${answer.status} ${answer.statusText}.`),
+    );
   } catch (error) {
     init.signal?.throwIfAborted();
     throw error instanceof Refusal ? error : new Refusal(0, "The node does not answer, or broke its answer off.");
@@ -179,6 +184,27 @@ export async function hasHistory(device, signal) {
     (await pages("visits", "visits", query, 0, signal)).more ||
     (await pages("positions", "positions", { ...query, history: "true" }, 0, signal)).more
   );
+}
+
+/** Throws the node's 404 for one that it has never heard of. @param {string} device @param {AbortSignal} signal */
+export async function requireDevice(device, signal) {
+  try {
+    await json(devicePath(device), {}, { signal });
+  } catch (error) {
+    if (!isRefusal(error, 404) || !(await hasHistory(device, signal))) throw error;
+  }
+}
+
+/** @param {string} device @param {AbortSignal} signal */
+export async function isDevice(device, signal) {
+  try {
+    await requireDevice(device, signal);
+    return true;
+  } catch (error) {
+    // An id with a tab or a line end is refused as no id at all.
+    if (isRefusal(error, 404) || isRefusal(error, 400)) return false;
+    throw error;
+  }
 }
 
 /** @param {string} device @param {number} fromMillis @param {number} toMillis */

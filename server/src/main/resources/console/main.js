@@ -7,6 +7,7 @@ import { showDevice } from "./device-panel.js";
 import { attempt, byId, element, inputById, isAbort, notify, onSubmit, reasonFor } from "./dom.js";
 import { announceErasure, noticeErasures } from "./erased.js";
 import { followErasure, showErasureForm } from "./erasure-panel.js";
+import { showFilters, typedFilters } from "./feed-filters.js";
 import { followAlerts } from "./feed.js";
 import { showGroups } from "./groups.js";
 import { keepCurrent, patiently } from "./live.js";
@@ -114,7 +115,9 @@ async function show(view, route) {
     return followCluster(signal);
   }
   if (page === "map") view.moveTo(route.map);
+  const hasOtherFilters = showFilters(route);
   if (followed !== `${route.operator} ${route.clock}`) await choose(view, route, signal);
+  else if (hasOtherFilters) byId("feed-filters").dispatchEvent(new Event("change"));
   if (page === "visits") return showVisits(route, signal);
   if (page === "groups") return showGroups(route, signal);
   if (page === "malformed") return followMalformed(signal);
@@ -169,8 +172,10 @@ function followUnerased(view, signal) {
     listWork = new AbortController();
     followAlerts(view, AbortSignal.any([signal, listWork.signal]));
   };
-  byId("feed-filters").onchange = restart;
-  inputById("feed-group").value = "";
+  byId("feed-filters").onchange = () => {
+    amend(typedFilters());
+    restart();
+  };
   restart();
   let hadChanged = false;
   void keepCurrent(byId("feed-state"), ERASURES_PAUSE_MILLIS, signal, async () => {

@@ -1,6 +1,7 @@
 // Judging the chosen days again: how far it has got, what it would change, and applying that.
 
 import { download, json, pages, session } from "./api.js";
+import { billChanges } from "./bill-changes.js";
 import { button, element, quiet, table } from "./dom.js";
 import { patiently, pause } from "./live.js";
 import { actions } from "./panel.js";
@@ -49,6 +50,7 @@ export async function showRecomputation(results, route, signal) {
   const { items, more } = isDone
     ? await patiently(signal, () => pages("visits", "visits", { recomputation }, FIRST_DIFFERENCES, signal))
     : { items: [], more: false };
+  const bills = await patiently(signal, () => billChanges(items, signal));
   results.replaceChildren(
     element("h2", { className: job.error ? "bad" : "" }, outcomeOf(job)),
     scopeOf(job),
@@ -65,7 +67,7 @@ export async function showRecomputation(results, route, signal) {
       button("Back to the visits", () => go(visits)),
       more && quiet(`Only ${count(items.length, "change")} are shown.`),
     ),
-    items.length > 0 ? tableOf(items) : "",
+    items.length > 0 ? tableOf(items, bills) : "",
   );
 }
 
@@ -86,8 +88,8 @@ function outcomeOf({ state, error, added, changed, removed }) {
     : `Applying would add ${count(added, "visit")}, change ${number(changed)} and remove ${number(removed)}`;
 }
 
-/** @param {Visit[]} differences */
-function tableOf(differences) {
+/** @param {Visit[]} differences @param {Map<Visit, string[]>} bills */
+function tableOf(differences, bills) {
   const rows = differences
     .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
     .map((visit) => [
@@ -98,7 +100,12 @@ function tableOf(differences) {
       moment(visit.exited_at) ?? "still inside",
       duration(visit.change === "removed" ? visit.dwell_s : visit.before?.dwell_s),
       visit.change !== "removed" && duration(visit.dwell_s),
-      visit.before && element("div", { className: "was" }, changesFrom(visit.before, visit)),
+      visit.before &&
+        element(
+          "div",
+          { className: "was" },
+          [...changesFrom(visit.before, visit), ...(bills.get(visit) ?? [])].join("; "),
+        ),
     ]);
   return table(["Change", "Entered", "Device", "Zone", "Exited", "Dwell before", "Dwell after", "It was"], rows);
 }
@@ -118,8 +125,7 @@ function changesFrom(before, after) {
   const now = described(after);
   return Object.entries(described(before))
     .filter(([field, text]) => text !== now[field])
-    .map(([, text]) => text)
-    .join("; ");
+    .map(([, text]) => text);
 }
 
 /** @param {string} time */

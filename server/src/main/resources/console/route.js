@@ -7,7 +7,10 @@ import { signInId } from "./tab.js";
 export const draft = { changed: false };
 
 /** These carry over from one view to the next. */
-const LASTING = /** @type {const} */ (["operator", "map", "clock"]);
+const LASTING = /** @type {const} */ (["operator", "map", "clock", "feed-type", "feed-hours"]);
+
+/** These do until the operator changes. */
+const OPERATORS_OWN = /** @type {const} */ (["feed-zone", "feed-group"]);
 
 /** Opened alerts are kept with the key, and go with it. The browser's history would show them to the tab's next user. */
 const STORED_ALERT = "waypost-alert-";
@@ -35,7 +38,9 @@ export function follow(listener) {
  */
 export function go(view, alert) {
   if (!mayLeave()) return false;
-  const lasting = Object.fromEntries(LASTING.map((name) => [name, current()[name]]));
+  const isSameOperator = !view.operator || view.operator === current().operator;
+  const names = [...LASTING, ...(isSameOperator ? OPERATORS_OWN : [])];
+  const lasting = Object.fromEntries(names.map((name) => [name, current()[name]]));
   const next = address({ ...lasting, ...view });
   if (alert) sessionStorage.setItem(STORED_ALERT + alert.id, JSON.stringify(alert));
   history[next === location.hash && !alert ? "replaceState" : "pushState"](entry(alert?.id), "", next);

@@ -63,9 +63,10 @@ export function showVisit(view, route) {
  * @param {import("./map.js").MapView} view @param {HTMLElement} body @param {Route} route
  * @param {AbortSignal} signal @param {boolean} movesMap
  */
-async function fill(view, body, { zone = "", device = "", episode }, signal, movesMap) {
+async function fill(view, body, { zone = "", device = "", episode, gap, tag }, signal, movesMap) {
+  const stay = { zone, device, episode, join_gap_s: gap, tag };
   const [{ items }, revisions] = await patiently(signal, () =>
-    Promise.all([pages("visits", "visits", { zone, device, episode }, 1, signal), revisionsOf(zone, signal)]),
+    Promise.all([pages("visits", "visits", stay, 1, signal), revisionsOf(zone, signal)]),
   );
   const visit = /** @type {Visit | undefined} */ (items[0]);
   if (!visit) {
@@ -96,6 +97,7 @@ async function fill(view, body, { zone = "", device = "", episode }, signal, mov
       Unobserved: duration(visit.unobserved_s),
       ...doubts(visit),
       Remarks: remarks(visit) || undefined,
+      "Joined from": gap && partsOf(visit),
       Revision: shape && [shape.revision, ...earlier.map((each) => `${each.revision} dashed`)].join(", "),
       Track: `${more ? "the first " : ""}${count(places.length, "position")}`,
     }),
@@ -112,6 +114,12 @@ async function fill(view, body, { zone = "", device = "", episode }, signal, mov
   );
   const inside = places.filter(({ time = "" }) => Date.parse(time) >= start && Date.parse(time) <= end);
   if (shape && movesMap) view.reveal(inside.reduce((box, place) => box.extend(latLng(place)), boundsOf(shape)));
+}
+
+/** @param {Visit} stay */
+function partsOf(stay) {
+  const parts = stay.episodes?.map((episode, i) => link(`visit ${i + 1}`, viewOf({ ...stay, episode })));
+  return element("div", {}, ...(parts ?? []).flatMap((part) => [part, " "]));
 }
 
 /**

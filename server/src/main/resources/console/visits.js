@@ -1,6 +1,6 @@
 // The page of visits: stays by zone or device and period, with their exact dwell.
 
-import { devicePath, download, hasHistory, isRefusal, json, pages, Refusal, revisionsOf, session } from "./api.js";
+import { download, isDevice, pages, Refusal, requireDevice, revisionsOf, session } from "./api.js";
 import { button, byId, element, onSubmit, quiet, table } from "./dom.js";
 import { showUnerased } from "./erased.js";
 import { patiently } from "./live.js";
@@ -21,8 +21,8 @@ export async function showVisits(route, signal) {
   const period = element(
     "select",
     { name: "period" },
-    element("option", { value: "" }, "overlap these days"),
-    element("option", { value: "exit", selected: route.period === "exit" }, "ended on these days"),
+    element("option", { value: "" }, "ended on these days"),
+    element("option", { value: "overlap", selected: route.period === "overlap" }, "overlap these days"),
   );
   const hours = element(
     "select",
@@ -55,11 +55,12 @@ export async function showVisits(route, signal) {
   const results = element("div", { id: "visits" });
   const canRecompute = session.manages && route.first && route.last && !route.recomputation;
   const again = button("Recompute these days", () => recomputeAs({ page: "visits", ...typedInto(form) }, signal));
-  byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", results);
+  byId("visits-page").replaceChildren(form, canRecompute ? actions(again) : "", caveatOf(route), results);
   await showUnerased(results, signal, async (showing) => {
     if (route.recomputation) return showRecomputation(results, route, showing);
     const query = queryOf(route.all ? route : await asMeant(route, showing));
     if (!route.by) return list(results, query, FIRST_VISITS, showing);
+    if (route.all) await patiently(showing, () => requireKnown(query, showing));
     await showTotals(results, { ...query, by: route.by, free_s: seconds(route.free), hours: route.hours }, showing);
   });
 }
@@ -71,38 +72,43 @@ async function recomputeAs(typed, signal) {
   }
   if (!typed.first || !typed.last) throw new Refusal(0, "Choose the first and the last day.");
   const meant = await asMeant(typed, signal);
-  return recompute(meant, queryOf({ ...meant, period: "" }));
+  return recompute(meant, queryOf({ ...meant, period: "overlap" }));
 }
 
 /** Blanks round a device's id are left out, unless a device has them. @param {Route} route @param {AbortSignal} signal */
 async function asMeant(route, signal) {
   const { device } = route;
   if (!device || device === device.trim()) return route;
-  try {
-    await patiently(signal, () => requireKnown({ device }, signal));
-    return route;
-  } catch (error) {
-    // An id with a tab or a line end is refused as no id at all.
-    if (!isRefusal(error, 404) && !isRefusal(error, 400)) throw error;
-    return { ...route, device: device.trim() };
-  }
+  return (await patiently(signal, () => isDevice(device, signal))) ? route : { ...route, device: device.trim() };
 }
 
 /** A mistyped id must not pass for one with no visits. @param {import("./api.js").Query} query @param {AbortSignal} signal */
-async function requireKnown({ zone, device }, signal) {
-  if (zone) await revisionsOf(String(zone), signal);
-  try {
-    if (device) await json(devicePath(String(device)), {}, { signal });
-  } catch (error) {
-    if (!isRefusal(error, 404) || !(await hasHistory(String(device), signal))) throw error;
+async function requireKnown({ zone, device, all_operators: all }, signal) {
+  if (!all) {
+    if (zone) await revisionsOf(String(zone), signal);
+    if (device) await requireDevice(String(device), signal);
+  } else if (device && !(await pages("visits", "visits", { device, all_operators: all }, 0, signal)).more) {
+    throw new Refusal(404, `No operator has a visit of a device '${device}'.`);
   }
+}
+
+/** What the choice of days does to a bill. @param {Route} route */
+function caveatOf({ first, last, period, recomputation }) {
+  if (recomputation || !(first || last)) return "";
+  return period === "overlap"
+    ? element(
+        "p",
+        { className: "bad" },
+        "A stay that reaches beyond these days counts whole, here and on its other days.",
+      )
+    : quiet("Each stay counts on the day on which it ended, so open ones are left out.");
 }
 
 /** @param {Route} route @returns {import("./api.js").Query} */
 function queryOf({ zone, device, tag, group, minutes, join, all, first, last, period }) {
   const [from, to] = [first && startOf(first), last && startOf(last, 1)];
   if (from && to && from >= to) throw new Refusal(0, "The first day is after the last.");
-  const days = period === "exit" ? { exited_from: from, exited_to: to } : { from, to };
+  const days = period === "overlap" ? { from, to } : { exited_from: from, exited_to: to };
   return {
     zone,
     device,
@@ -121,15 +127,20 @@ function seconds(minutes) {
   return minutes && Math.ceil(Math.round(60_000 * Number(minutes)) / 1000);
 }
 
+/** What else a joined stay's panel needs to find all of it. @param {Visit} visit @param {import("./api.js").Query} query */
+function joiningOf({ episodes = [] }, { join_gap_s: gap, tag }) {
+  return episodes.length > 1 ? { gap: String(gap), tag: String(tag ?? "") } : {};
+}
+
 /** @param {HTMLElement} results @param {import("./api.js").Query} query @param {number} wanted @param {AbortSignal} signal */
 async function list(results, query, wanted, signal) {
   /** @type {{items: Visit[], more: boolean, completeFrom?: string}} */
   const { items, more, completeFrom } = await patiently(signal, () => pages("visits", "visits", query, wanted, signal));
-  if (items.length === 0 && !query.all_operators) await patiently(signal, () => requireKnown(query, signal));
+  if (items.length === 0) await patiently(signal, () => requireKnown(query, signal));
   const rows = items
     .sort((a, b) => Date.parse(b.entered_at) - Date.parse(a.entered_at))
     .map((visit) => [
-      link(moment(visit.entered_at), { ...viewOf(visit), operator: visit.operator }),
+      link(moment(visit.entered_at), { ...viewOf(visit), ...joiningOf(visit, query), operator: visit.operator }),
       query.all_operators ? `${visit.operator}: ${visit.device}` : visit.device,
       visit.zone,
       moment(visit.exited_at) ?? "still inside",

@@ -120,9 +120,7 @@ export function editZone(view, stored) {
 
 /** The node speaks of a file's lines and properties, which the form's user never saw. @param {string} detail */
 function inFormsWords(detail) {
-  const cause = detail
-    .replace(/^(line \d+: )?(zone ".*?": )?/, "")
-    .replace(/^opening_hours(.*); if it is your own.*/, "Opening hours$1");
+  const cause = detail.replace(/^(line \d+: )?(zone ".*?": )?/, "");
   return RULES.reduce((text, name) => text.replaceAll(name, LABELS[name]), cause);
 }
 

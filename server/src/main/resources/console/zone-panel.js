@@ -107,7 +107,7 @@ function stateOf(zone, present) {
 
 /** @param {import("./map.js").MapView} view @param {string} id @param {Zone | undefined} editable */
 function controls(view, id, editable) {
-  const zone = session.manages && editable;
+  const zone = session.manages && (session.admin || editable?.properties.locked !== true) && editable;
   return actions(
     button("Visits", () => go({ page: "visits", zone: id })),
     session.admin && button("Every operator's queue", () => go({ zone: id, all: "true" })),

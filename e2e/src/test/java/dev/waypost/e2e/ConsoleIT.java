@@ -10,6 +10,7 @@ import dev.waypost.client.ClientOptions;
 import dev.waypost.client.WaypostClient;
 import dev.waypost.fleet.local.LocalCluster;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -398,6 +399,140 @@ class ConsoleIT {
             });
     tab.press("alerts", "exit");
     tab.see("panel", "The zone reached its end");
+  }
+
+  /// The two come first, so that several pages of others lie behind them.
+  @Test
+  void twoNightExitsAreFoundAmongTheDaysAlertsAlsoAfterAReload() throws Exception {
+    String key = strictKey();
+    post(
+        "zones",
+        "id,lat,lon,radius_m,opening_hours\nyard,52,21,200,UTC; daily 07:00-17:00\nshop,53,21,200,");
+    post(
+        "positions",
+        stay("t-1", "2026-03-02T22:00:00Z", 60) + stay("t-2", "2026-03-02T23:00:00Z", 60));
+    var rows = new StringBuilder("device,seq,time,lat,lon\n");
+    for (int seq = 1; seq <= 4_400; seq++) {
+      rows.append("van,%d,%d,%d,21\n".formatted(seq, 1_780_000_000 + 60 * seq, 54 - seq % 2));
+    }
+    post("positions", rows.toString());
+    await()
+        .atMost(Shuttles.PATIENCE)
+        .until(() -> get("alerts?limit=30000").get("alerts").size() == 4_404);
+    open(key, "");
+    tab.see("alerts", "van");
+
+    new Select(tab.find(By.id("feed-hours"))).selectByVisibleText("Out of hours");
+    awaitListed(4);
+    new Select(tab.find(By.id("feed-type"))).selectByVisibleText("exit");
+    awaitListed(2);
+    new Select(tab.find(By.id("feed-hours"))).selectByValue("out-or-none");
+    awaitListed(200);
+    tab.find(By.id("feed-zone")).sendKeys("yard", Keys.ENTER);
+    awaitListed(2);
+    new Select(tab.find(By.id("clock"))).selectByVisibleText("Local time");
+    tab.browser.navigate().refresh();
+    awaitListed(2);
+    tab.photograph("filters");
+
+    tab.find(By.id("feed-group")).sendKeys("parkd", Keys.ENTER);
+    tab.see("alerts", "no group 'parkd'");
+    assertThat(tab.text("banner")).isEmpty();
+  }
+
+  private void awaitListed(int alerts) {
+    await()
+        .atMost(Shuttles.PATIENCE)
+        .until(() -> tab.browser.findElements(By.cssSelector("#alerts button")).size() == alerts);
+  }
+
+  @Test
+  void aStayOverAMonthsEndIsBilledOnceAndOpensWhole() throws Exception {
+    strictKey();
+    post("zones", ZONES);
+    post(
+        "positions",
+        """
+        device,seq,time,lat,lon
+        truck,1,2026-03-31T22:00:00Z,52,21
+        truck,2,2026-03-31T23:00:00Z,52.02,21
+        truck,3,2026-03-31T23:10:00Z,52,21
+        truck,4,2026-04-01T01:10:00Z,52.02,21
+        """);
+    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 2);
+    String key = cluster.adminKey();
+
+    open(key, "&page=visits&join=15&by=zone&first=2026-03-01&last=2026-03-31");
+    tab.see("visits", "0 totals");
+    open(key, "&page=visits&join=15&by=zone&first=2026-04-01&last=2026-04-30");
+    tab.see("visits", "1 total of 1 closed visit");
+    tab.find(By.name("by")).clear();
+    tab.press("visit-filters", "Show");
+    tab.press("visits", "2026-03-31 22:00");
+    tab.see("panel", "3 h (10800 s)");
+    tab.press("panel", "visit 2");
+    tab.see("panel", "2 h (7200 s)");
+
+    open(key, "&page=visits&by=zone&device=truk");
+    tab.see("visits", "no device 'truk'");
+    tab.click(By.name("all"));
+    tab.press("visit-filters", "Show");
+    tab.see("visits", "No operator has a visit of a device 'truk'");
+    tab.find(By.name("group")).sendKeys("parked", Keys.ENTER);
+    tab.find(By.name("device")).clear();
+    tab.press("visit-filters", "Show");
+    tab.see("visits", "\"Every operator\" does not go with a group");
+  }
+
+  @Test
+  void aNewGroupReplacesNoneAndOutlastsAReload() throws Exception {
+    open(strictKey(), "&page=groups");
+    tab.find(By.name("group")).sendKeys("parked");
+    tab.find(By.name("devices")).sendKeys("tr-1, tr-2");
+    tab.press("group-form", "Save");
+    tab.see("notice", "Put each id on a line of its own");
+    tab.find(By.name("devices")).clear();
+    tab.find(By.name("devices")).sendKeys("tr-1\ntr-2");
+    tab.browser.navigate().refresh();
+    tab.see("group-form", "not saved yet");
+    byte[] others = "{\"devices\": [\"tr-9\"]}".getBytes(StandardCharsets.UTF_8);
+    admin.http().send("PUT", "/v1/groups/parked?operator=" + operator, "application/json", others);
+
+    tab.press("group-form", "Save");
+    tab.see("notice", "There is a group 'parked' already");
+    assertThat(get("groups/parked").get("devices")).hasToString("[\"tr-9\"]");
+
+    tab.find(By.name("group")).sendKeys(Keys.END, "-2", Keys.ENTER);
+    tab.see("group-form", "Delete");
+    tab.find(By.name("devices")).sendKeys(Keys.BACK_SPACE, "3");
+    new Select(tab.find(By.id("clock"))).selectByVisibleText("Local time");
+    tab.see("group-form", "not saved yet");
+    tab.press("group-form", "Save");
+    await()
+        .until(
+            () -> get("groups/parked-2").get("devices").toString().equals("[\"tr-1\",\"tr-3\"]"));
+  }
+
+  @Test
+  void aPreviewShowsNewHoursAndCustomersAndALockedZoneOffersNoEdit() throws Exception {
+    String key = strictKey();
+    String site = "id,lat,lon,radius_m,customer,opening_hours,effective_at,locked\nyard,52,21,200,";
+    post("zones", site + "Nowak,UTC; daily 07:00-09:00,2026-01-01T00:00:00Z,");
+    post("positions", stay("truck", "2026-03-02T08:00:00Z", 7_200));
+    await().until(() -> get("visits?exited_from=2026-03-01").get("visits").size() == 1);
+    post("zones", site + "Kowal,UTC; daily 07:00-17:00,2026-02-01T00:00:00Z,");
+
+    open(key, "&page=visits&first=2026-03-01&last=2026-03-31");
+    tab.press("visits-page", "Recompute these days");
+    tab.see("visits", "time in hours 1 h, now 2 h; customer Nowak, now Kowal");
+
+    open(key, "&zone=yard");
+    tab.press("panel", "Edit");
+    post("zones", site + "Kowal,,,true");
+    tab.press("panel", "Cancel");
+    tab.see("panel", "only the admin key may change it");
+    assertThat(tab.text("panel")).contains("Visits").doesNotContain("Delete");
+    assertThat(tab.browser.findElements(By.xpath("//button[.='Edit']"))).isEmpty();
   }
 
   @Test

@@ -115,6 +115,7 @@ class YardIT {
       tab.find(By.name("opening_hours")).sendKeys("\nsat 8:00-25:00");
       tab.press("panel", "Save");
       tab.see("notice", "no time from 00:00 to 24:00");
+      assertThat(tab.text("notice")).startsWith("Opening hours").doesNotContain("--");
       tab.photograph("hours");
       tab.find(By.name("opening_hours")).sendKeys(Keys.BACK_SPACE.toString().repeat(5), "12:00");
       tab.click(By.name("locked"));

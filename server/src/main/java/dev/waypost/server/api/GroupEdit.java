@@ -28,18 +28,23 @@ final class GroupEdit {
   private static final int MOST_GROUPS = 1_000;
   private static final int COMMIT_BYTES = 1 << 20;
 
+  /// But for a patch, those added are all the members, and the group may be new.
+  enum Kind {
+    CREATE,
+    REPLACE,
+    PATCH
+  }
+
   private final String operator;
   private final String name;
-  private final boolean replaces;
+  private final Kind kind;
   private final Map<Integer, List<String>> addedByPage;
   private final Set<String> removed;
 
-  /// @param replaces whether those added are all the members, so that the group may be new
-  GroupEdit(
-      String operator, String name, boolean replaces, Set<String> added, Set<String> removed) {
+  GroupEdit(String operator, String name, Kind kind, Set<String> added, Set<String> removed) {
     this.operator = operator;
     this.name = name;
-    this.replaces = replaces;
+    this.kind = kind;
     this.removed = removed;
     addedByPage = added.stream().collect(groupingBy(id -> Memberships.pageOf(operator, id)));
   }
@@ -90,8 +95,10 @@ final class GroupEdit {
   }
 
   private Change changeOf(DeviceGroups groups, int fromPage, int toPage, OperatorLimits limits) {
-    if (!replaces) {
+    if (kind == Kind.PATCH) {
       groups.require(name);
+    } else if (kind == Kind.CREATE && fromPage == 0 && groups.has(name)) {
+      throw new Problem(412, "there is a group '%s' already".formatted(name));
     } else if (!groups.has(name) && groups.names().size() >= MOST_GROUPS) {
       throw new Problem(409, "an operator may have " + MOST_GROUPS + " groups at most");
     }
@@ -112,7 +119,7 @@ final class GroupEdit {
   }
 
   private List<String> after(DeviceGroups groups, int page) {
-    List<String> kept = replaces ? List.of() : groups.page(name, page);
+    List<String> kept = kind == Kind.PATCH ? groups.page(name, page) : List.of();
     return Stream.concat(kept.stream(), addedByPage.getOrDefault(page, List.of()).stream())
         .filter(id -> !removed.contains(id))
         .distinct()

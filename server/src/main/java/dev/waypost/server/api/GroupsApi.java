@@ -68,9 +68,11 @@ public record GroupsApi(
     if (devices == null) {
       throw Problem.badRequest("devices must be a list of ids, which may be empty");
     }
+    boolean mustBeNew = "*".equals(call.request().getHeader("If-None-Match"));
+    var kind = mustBeNew ? GroupEdit.Kind.CREATE : GroupEdit.Kind.REPLACE;
     save(
         call,
-        new GroupEdit(call.operator(), nameIn(call), true, ids("devices", devices), Set.of()));
+        new GroupEdit(call.operator(), nameIn(call), kind, ids("devices", devices), Set.of()));
   }
 
   private void patch(Call call) {
@@ -80,7 +82,7 @@ public record GroupsApi(
     if (!Collections.disjoint(added, removed)) {
       throw Problem.badRequest("no device may be in both add and remove");
     }
-    save(call, new GroupEdit(call.operator(), nameIn(call), false, added, removed));
+    save(call, new GroupEdit(call.operator(), nameIn(call), GroupEdit.Kind.PATCH, added, removed));
   }
 
   private void save(Call call, GroupEdit edit) {
