@@ -29,6 +29,12 @@
       <version>1.28.0</version>
     </dependency>
     <dependency>
+      <!-- Only for its time zone rules. Take its newest version for each release. -->
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.1</version>
+    </dependency>
+    <dependency>
       <groupId>dev.waypost</groupId>
       <artifactId>waypost-testing</artifactId>
     </dependency>

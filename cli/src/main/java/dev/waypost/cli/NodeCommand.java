@@ -5,6 +5,7 @@ import dev.waypost.cluster.chore.CarrierWatch;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.identity.DataFolder;
 import dev.waypost.cluster.membership.joining.NodeConfig;
+import dev.waypost.formats.value.TimeZones;
 import dev.waypost.server.Porch;
 import dev.waypost.server.Server;
 import dev.waypost.server.ServerOptions;
@@ -100,6 +101,7 @@ final class NodeCommand implements Callable<Integer> {
         node.config().listen(),
         folder.adminKeyFile(),
         folder.secretFile());
+    log.info("Opening hours go by the time zone rules of IANA release {}", TimeZones.RELEASE);
     CompletableFuture<Void> forked = node.catalog().forked();
     CompletableFuture.anyOf(
             stopAsked, node.removed(), node.distrusted(), node.claimed(), node.refused(), forked)

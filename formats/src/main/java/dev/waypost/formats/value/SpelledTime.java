@@ -102,7 +102,7 @@ public final class SpelledTime {
       throw new FormatException(
           "has no time zone: add Z or an offset, or give --timezone, such as UTC or Europe/Warsaw");
     }
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    List<ZoneOffset> offsets = TimeZones.rulesOf(zone).getValidOffsets(local);
     if (offsets.size() != 1) {
       throw new FormatException(
           "falls in a change of clocks in "

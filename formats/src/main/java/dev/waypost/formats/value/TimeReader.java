@@ -69,10 +69,7 @@ public record TimeReader(@Nullable ZoneId zone, @Nullable DateOrder dateOrder) {
       return typedMillis(Slice.of(text), name);
     }
     try {
-      return LocalDate.parse(day)
-          .atStartOfDay(zone == null ? ZoneOffset.UTC : zone)
-          .toInstant()
-          .toEpochMilli();
+      return TimeZones.startMillis(LocalDate.parse(day), zone == null ? ZoneOffset.UTC : zone);
     } catch (DateTimeParseException _) {
       throw new FormatException(name + " " + quote(text) + " is not a day such as 2027-01-05");
     }

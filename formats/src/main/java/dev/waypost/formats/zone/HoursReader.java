@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
 import dev.waypost.formats.text.LenientJson;
+import dev.waypost.formats.value.TimeZones;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.format.DateTimeParseException;
@@ -18,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,7 +31,7 @@ final class HoursReader {
   private static final List<String> MEMBERS = List.of("timezone", "weekly", "closed");
   private static final Pattern CLOSED = Pattern.compile("closed[-:=, ]*(.*)");
   private static final Map<String, String> TIMEZONES =
-      ZoneId.getAvailableZoneIds().stream().collect(toMap(HoursReader::plain, id -> id));
+      TimeZones.names().stream().collect(toMap(HoursReader::plain, id -> id));
 
   /// @param json the form in which they are stored and shown
   record Read(OpeningHours hours, String json) {}
@@ -40,15 +40,15 @@ final class HoursReader {
 
   /// For hours that are being saved.
   static Read read(String text) {
-    return read(text, WeeklyLine::requireOneMeaning);
+    return read(text, false);
   }
 
   /// Hours that were once saved keep the meaning that they got then.
   static Read readSaved(String text) {
-    return read(text, _ -> {});
+    return read(text, true);
   }
 
-  private static Read read(String text, Consumer<List<WeeklyLine>> check) {
+  private static Read read(String text, boolean isSaved) {
     if (text.length() > MOST_CHARS) {
       throw mistake("may have %d characters at most".formatted(MOST_CHARS));
     }
@@ -63,11 +63,14 @@ final class HoursReader {
       throw mistake(
           "needs a timezone and weekly times, such as Europe/Warsaw; mon-fri 07:00-17:00");
     }
-    String timezone = TIMEZONES.get(plain(given.get("timezone").asText()));
+    String name = given.get("timezone").asText();
+    // Release 0.6.0 took any name that its JDK had.
+    boolean isJdks = isSaved && ZoneId.getAvailableZoneIds().contains(name);
+    String timezone = isJdks ? name : TIMEZONES.get(plain(name));
     if (timezone == null) {
       throw mistake(
           "has the timezone %s, which is no name such as Europe/Warsaw or UTC"
-              .formatted(quote(given.get("timezone").asText())));
+              .formatted(quote(name)));
     }
     List<String> weekly = texts(given, "weekly", MOST_LINES);
     List<String> closed = texts(given, "closed", MOST_CLOSED_DAYS);
@@ -75,10 +78,12 @@ final class HoursReader {
     weekly.forEach(stored.putArray("weekly")::add);
     closed.forEach(day -> stored.withArrayProperty("closed").add(day));
     List<WeeklyLine> lines = weekly.stream().map(WeeklyLine::of).toList();
-    check.accept(lines);
+    if (!isSaved) {
+      WeeklyLine.requireOneMeaning(lines);
+    }
     var hours =
         new OpeningHours(
-            ZoneId.of(timezone),
+            TimeZones.rulesOf(timezone),
             lines.stream().flatMap(WeeklyLine::windows).distinct().toList(),
             closed.stream().map(HoursReader::date).collect(toUnmodifiableSet()));
     return new Read(hours, stored.toString());

@@ -3,8 +3,8 @@ package dev.waypost.formats.zone;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +13,7 @@ import java.util.Set;
 /// of the windows. So an hour that they repeat counts twice, and one that they skip not at all.
 ///
 /// @param closed the days on which no window begins
-public record OpeningHours(ZoneId timezone, List<Window> windows, Set<LocalDate> closed) {
+public record OpeningHours(ZoneRules timezone, List<Window> windows, Set<LocalDate> closed) {
   private static final long MINUTE_MILLIS = 60_000;
   private static final long DAY_MILLIS = 24 * 60 * MINUTE_MILLIS;
 
@@ -38,9 +38,9 @@ public record OpeningHours(ZoneId timezone, List<Window> windows, Set<LocalDate>
     long open = 0;
     for (long from = fromMillis; from < toMillis; ) {
       Instant start = Instant.ofEpochMilli(from);
-      ZoneOffsetTransition change = timezone.getRules().nextTransition(start);
+      ZoneOffsetTransition change = timezone.nextTransition(start);
       long to = change == null ? toMillis : Math.min(toMillis, change.toEpochSecond() * 1000);
-      long offset = timezone.getRules().getOffset(start).getTotalSeconds() * 1000L;
+      long offset = timezone.getOffset(start).getTotalSeconds() * 1000L;
       open += openOnTheClock(from + offset, to + offset);
       from = to;
     }
