@@ -9,6 +9,6 @@
 | JSON with `lat` and `lon` null beside an accelerometer's `x` and `y` | The van was placed off Africa | An empty value left the field to the next name | Empty coordinates hold their field, as a CSV column does |
 | `seq` and `received_at` with no `time`, sent to a cluster | The rows were dated by their sending, with no warning | They counted as timed, which is right only for `replay` | `send` warns, as for any row with no time |
 
-The last has a second half, which is open: see [its entry](received-at-outlives-an-erased-visit.md).
+The last has a second half: see [its entry](received-at-outlives-an-erased-visit.md).
 
 **Tests.** `OsmAndTest` and `PositionReaderTest` have one for each, which fails without the fix.

@@ -14,6 +14,7 @@ import dev.waypost.geo.zone.ZoneView;
 import dev.waypost.model.Erasure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,34 @@ class ErasuresTest {
       await().until(() -> ErasureOrders.open(nodes.first().control().refresh()).isEmpty());
       assertThat(nodes.get("positions?format=json").findValuesAsText("seq"))
           .containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void thePeriodOfAVisitTakesItsPositionsWhateverTheirReceivedAt() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1)) {
+      nodes.putZone("clinic", "'tags': []");
+      nodes.call(
+          "POST",
+          "positions",
+          """
+          [{'device': 'van', 'seq': 1, 'time': '2026-03-01T00:00:00Z', 'lat': 52.01, 'lon': 21},
+           {'device': 'van', 'seq': 2, 'received_at': '2026-03-01T01:00:00Z', 'lat': 52.01, 'lon': 21},
+           {'device': 'car', 'seq': 1, 'received_at': '2026-03-01T01:00:00Z', 'lat': 52, 'lon': 21},
+           {'device': 'car', 'seq': 2, 'received_at': '2026-03-01T02:00:00Z', 'lat': 52, 'lon': 21}]""");
+      await().until(() -> nodes.get("visits").get("visits").size() == 1);
+      String entered = nodes.get("visits").at("/visits/0/entered_at").asText();
+      String from = Instant.parse(entered).minusSeconds(600).toString();
+
+      for (String device : List.of("car", "van")) {
+        nodes.call("POST", "erasures", "{'device': '%s', 'from': '%s'}".formatted(device, from));
+      }
+
+      await().until(() -> ErasureOrders.open(nodes.first().control().refresh()).isEmpty());
+      assertThat(nodes.get("visits").get("visits")).isEmpty();
+      assertThat(nodes.get("positions?format=json").get("positions"))
+          .extracting(row -> row.path("time").asText())
+          .containsExactly("2026-03-01T00:00:00Z");
     }
   }
 

@@ -284,6 +284,9 @@ public enum Provision {
 
   /// No revision of an operator's changes a time for which the zone is or was locked.
   LOCKS_KEEP_THEIR_TIME(Rules.V7),
+
+  /// An erasure takes a row with no `time` by the time of its entry, as well as by `received_at`.
+  ERASURES_TAKE_ROWS_BY_BOTH_DATES(Rules.V7),
   ;
 
   final Rules since;

@@ -164,7 +164,8 @@ final class LoneShard implements Reviewer.Host {
             Map.of(),
             ended.judgedMillis(),
             StampClock.PLAIN,
-            nowMillis);
+            nowMillis,
+            true);
     history().setErased(new Erased(List.of(logged)));
   }
 

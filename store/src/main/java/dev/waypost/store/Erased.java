@@ -1,5 +1,6 @@
 package dev.waypost.store;
 
+import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.ErasedPeriod;
 import dev.waypost.model.Erasure;
@@ -31,6 +32,7 @@ public final class Erased {
   ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
   /// @param clock the shard's, when it logged the erasure
   /// @param givenMillis the order's own date, which may since have turned out to be ahead
+  /// @param goesByEntries see [#coversRow]
   public record Logged(
       Erasure order,
       long stamp,
@@ -39,7 +41,8 @@ public final class Erased {
       Map<String, Long> ended,
       long judgedMillis,
       StampClock clock,
-      long givenMillis) {
+      long givenMillis,
+      boolean goesByEntries) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
       this(
@@ -50,7 +53,8 @@ public final class Erased {
           Map.of(),
           Position.ABSENT,
           StampClock.PLAIN,
-          order.orderedMillis());
+          order.orderedMillis(),
+          true);
     }
 
     public boolean isHidden() {
@@ -92,6 +96,14 @@ public final class Erased {
     public boolean coversAt(long firstMillis, long lastMillis, long entryStamp) {
       return covers(
           firstMillis, lastMillis, entryStamp < stamp ? clock.millis(entryStamp) : Long.MAX_VALUE);
+    }
+
+    /// Whether it covers a row that is saved under `savedMillis`. The engine dates one with no
+    /// `time` by its entry, so the row also goes with the alerts and visits of that moment.
+    public boolean coversRow(PositionCursor row, long savedMillis, long cameMillis) {
+      long entryMillis = row.loggedAtMillis();
+      return covers(savedMillis, savedMillis, cameMillis)
+          || (goesByEntries && isDatedByEntry(row) && covers(entryMillis, entryMillis, cameMillis));
     }
 
     /// No segment has rows from both sides of an erasure or a set-back, so the end of a row's tells
@@ -153,12 +165,19 @@ public final class Erased {
     return new Erased(all.stream().filter(each -> each.dueStamp() > stamp).toList());
   }
 
+  private static boolean isDatedByEntry(PositionCursor row) {
+    return row.timeMillis() == Position.ABSENT
+        && row.loggedAtMillis() != Position.ABSENT
+        && !row.isImported()
+        && row.event() == ClusterEvent.NONE;
+  }
+
   /// The one of a device's erasures that covers a saved row, if any does.
   static @Nullable Logged covering(List<Logged> own, PositionCursor row, long segmentLastStamp) {
     for (int i = 0; i < own.size(); i++) {
       long millis = PositionArchive.takenAtMillis(row);
       long logged = own.get(i).cameMillis(row, segmentLastStamp);
-      if (own.get(i).order.takesRows() && own.get(i).covers(millis, millis, logged)) {
+      if (own.get(i).order.takesRows() && own.get(i).coversRow(row, millis, logged)) {
         return own.get(i);
       }
     }

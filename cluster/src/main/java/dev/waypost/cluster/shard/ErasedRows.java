@@ -33,7 +33,7 @@ public final class ErasedRows {
     long stated = row.timeMillis() == Position.ABSENT ? row.receivedAtMillis() : row.timeMillis();
     long millis = stated == Position.ABSENT ? cameMillis : stated;
     return erased.of(row.array(), row.offset()).stream()
-        .anyMatch(erasure -> erasure.covers(millis, millis, cameMillis));
+        .anyMatch(erasure -> erasure.coversRow(row, millis, cameMillis));
   }
 
   /// A dropped checkpoint counts unread, since it has a shard's whole history.

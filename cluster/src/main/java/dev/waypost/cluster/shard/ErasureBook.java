@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// erasure/ID             the order | varint stamp | varint hidden stamp | text last episode announced
 ///                        | optionally: signed judged time | the place up to which visits are announced
 ///                        | after that, if a clock was wrong: signed time of the order as given | the clock
+///                        | after that, if it goes by rows' entries too: varint 1
 /// erased-visits/ID/...   text episode*, until they have left the files
 /// erased-stays/ID/STAMP  text episode*, of the stays that the entry with that stamp ended
 /// erasure-ahead/ID       empty, while the device has an open stay that may yet reach the period
@@ -48,10 +49,19 @@ final class ErasureBook {
       long judgedMillis,
       AlertPlace place,
       long givenMillis,
-      StampClock clock) {
-    static Step first(Erasure order, long stamp, StampClock clock) {
+      StampClock clock,
+      boolean goesByEntries) {
+    static Step first(Erasure order, long stamp, StampClock clock, boolean goesByEntries) {
       return new Step(
-          order, stamp, 0, "", Position.ABSENT, AlertPlace.START, order.orderedMillis(), clock);
+          order,
+          stamp,
+          0,
+          "",
+          Position.ABSENT,
+          AlertPlace.START,
+          order.orderedMillis(),
+          clock,
+          goesByEntries);
     }
 
     static @Nullable Step in(Map<String, byte[]> notes, String id) {
@@ -60,11 +70,13 @@ final class ErasureBook {
     }
 
     Step judgedUpTo(long millis) {
-      return new Step(order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock);
+      return new Step(
+          order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock, goesByEntries);
     }
 
     Step announcedUpTo(String episode, AlertPlace next, long hidden) {
-      return new Step(order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock);
+      return new Step(
+          order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock, goesByEntries);
     }
 
     /// An order that is dated ahead would drop positions that are yet to be taken. It was given
@@ -77,7 +89,15 @@ final class ErasureBook {
       long millis = wasAhead ? clock.millis(stamp) : givenMillis;
       Erasure dated = order.orderedAt(present.correctedMillis(millis, stamp));
       return new Step(
-          dated, stamp, hiddenStamp, announced, judgedMillis, place, givenMillis, clock);
+          dated,
+          stamp,
+          hiddenStamp,
+          announced,
+          judgedMillis,
+          place,
+          givenMillis,
+          clock,
+          goesByEntries);
     }
 
     private static Step fromBytes(byte[] note) {
@@ -91,19 +111,24 @@ final class ErasureBook {
           in.hasMore() ? in.signed() : Position.ABSENT,
           in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START,
           in.hasMore() ? in.signed() : order.orderedMillis(),
-          in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN);
+          in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN,
+          in.hasMore() && in.varint() == 1);
     }
 
     private byte[] toBytes() {
       var out = new ByteWriter();
       order.writeTo(out);
       out.varint(stamp).varint(hiddenStamp).text(announced);
-      boolean isDated = givenMillis != order.orderedMillis() || !clock.equals(StampClock.PLAIN);
+      boolean isDated =
+          goesByEntries || givenMillis != order.orderedMillis() || !clock.equals(StampClock.PLAIN);
       if (isDated || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) {
         place.writeTo(out.signed(judgedMillis));
       }
       if (isDated) {
         clock.writeTo(out.signed(givenMillis));
+      }
+      if (goesByEntries) {
+        out.varint(1);
       }
       return out.toByteArray();
     }
@@ -201,7 +226,8 @@ final class ErasureBook {
         ended,
         step.judgedMillis,
         step.clock,
-        step.givenMillis);
+        step.givenMillis,
+        step.goesByEntries);
   }
 
   private static void forEachText(byte[] note, Consumer<String> action) {

@@ -108,7 +108,8 @@ public final class ErasureNotes {
   }
 
   private Step firstStep(Erasure order, long stamp, Entry entry) {
-    Step step = Step.first(order, stamp, history.clock());
+    boolean goesByEntries = entry.rules().has(Provision.ERASURES_TAKE_ROWS_BY_BOTH_DATES);
+    Step step = Step.first(order, stamp, history.clock(), goesByEntries);
     return entry.rules().has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM)
         ? step.datedBy(history.clock())
         : step;
