@@ -47,6 +47,7 @@ final class BackupRun {
   /// shard's owner can break one.
   private static final int TRIES = 10;
 
+  private static final int GONE = 410;
   private static final int SMALL_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 16;
 
@@ -127,7 +128,7 @@ final class BackupRun {
       try {
         shards = fetchPass(() -> renew(held));
       } finally {
-        unlessGone(() -> http.delete(held));
+        release(held);
       }
     }
     var tables =
@@ -251,14 +252,19 @@ final class BackupRun {
     return false;
   }
 
-  private void renew(String copy) {
-    unlessGone(() -> http.get(copy + "/" + Exports.STATE + "/loss"));
+  /// A node gives up by itself a copy that nobody reads.
+  private void release(String copy) {
+    try {
+      http.delete(copy);
+    } catch (WaypostException e) {
+      System.err.println("A shard's copy could not be released: " + e.getMessage());
+    }
   }
 
   /// A copy goes with its node, and the backup does not depend on this one.
-  private static void unlessGone(Runnable request) {
+  private void renew(String copy) {
     try {
-      request.run();
+      http.get(copy + "/" + Exports.STATE + "/loss");
     } catch (WaypostException e) {
       System.err.println("The zone catalog may be compacted again: " + e.getMessage());
     }
@@ -295,7 +301,7 @@ final class BackupRun {
   private Backup.ShardFiles fetchNewCopy(int slot) throws IOException {
     Exports.Export copy = takeCopy(slot);
     String path = pathOf(copy);
-    try (Closeable _ = () -> http.delete(path)) {
+    try (Closeable _ = () -> release(path)) {
       List<String> segments = new ArrayList<>();
       for (String segment : copy.segments()) {
         if (fetchUnlessLost(path + "/" + segment, segment)) {
@@ -331,7 +337,7 @@ final class BackupRun {
       fetchSegment(path, name);
       return true;
     } catch (IOException | RuntimeException e) {
-      if (isLost(path)) {
+      if (!(e instanceof WaypostException refusal && refusal.status() == GONE) && isLost(path)) {
         return false;
       }
       throw e;

@@ -12,6 +12,7 @@ import dev.waypost.cluster.backup.BackupHold;
 import dev.waypost.cluster.backup.BackupWriter;
 import dev.waypost.cluster.objects.FolderStore;
 import dev.waypost.cluster.objects.ObjectStore;
+import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.restore.Holding;
 import dev.waypost.cluster.shard.Command;
 import dev.waypost.cluster.shard.Shard;
@@ -350,6 +351,18 @@ class BackupTest {
           .isInstanceOfSatisfying(
               WaypostException.class, e -> assertThat(e.status()).isEqualTo(404))
           .hasMessageContaining("no such copy");
+    }
+  }
+
+  @Test
+  void norIsOneWhoseNodeIsGone() throws Exception {
+    try (var nodes = new InProcessNodes(folder, 1);
+        var client = nodes.impatientClient()) {
+      String copy = "/v1/backup/copies/" + NodeId.random().text() + "/lost";
+      InProcessNodes.assertRefused(410, "node is gone", () -> client.http().get(copy + "/state"));
+      InProcessNodes.assertRefused(
+          410, "node is gone", () -> client.http().get(copy + "/state/loss"));
+      InProcessNodes.assertRefused(410, "node is gone", () -> client.http().delete(copy));
     }
   }
 

@@ -61,19 +61,21 @@ public record StorageApi(Node node) {
         Scope.ADMIN,
         call ->
             call.json(201, node.exports().take(call.intParam("slot", 0, 0, SlotRange.SLOTS - 1))));
-    routes.add(GET, "/v1/backup/copies/:node/:id/:file", Scope.ADMIN, this::readCopy);
+    routes.add(GET, "/v1/backup/copies/:node/:id/:file", Scope.ADMIN, ofCopy(this::readCopy));
     routes.add(
         GET,
         "/v1/backup/copies/:node/:id/:file/loss",
         Scope.ADMIN,
-        call ->
-            call.json(
-                node.exports().lossOf(holder(call), call.pathParam("id"), call.pathParam("file"))));
+        ofCopy(
+            call ->
+                call.json(
+                    node.exports()
+                        .lossOf(holder(call), call.pathParam("id"), call.pathParam("file")))));
     routes.add(
         DELETE,
         "/v1/backup/copies/:node/:id",
         Scope.ADMIN,
-        call -> node.exports().release(holder(call), call.pathParam("id")));
+        ofCopy(call -> node.exports().release(holder(call), call.pathParam("id"))));
     routes.add(GET, "/v1/backup/catalog", Scope.ADMIN, this::catalog);
     routes.add(GET, "/v1/backup/tables", Scope.ADMIN, this::tables);
   }
@@ -102,13 +104,25 @@ public record StorageApi(Node node) {
     }
   }
 
-  /// What the holder itself cannot give will not come by asking again, but with a new copy.
+  /// A copy goes with its node. What the holder cannot give will not come by asking again, but with
+  /// a new copy.
+  private static Routes.Endpoint ofCopy(Routes.Endpoint endpoint) {
+    return call -> {
+      try {
+        endpoint.handle(call);
+      } catch (PeerException e) {
+        throw switch (e.reason()) {
+          case BUSY -> e;
+          case FAILED -> Problem.notFound(Peers.messageOf(e));
+          case UNREACHABLE, TIMEOUT ->
+              new Problem(410, "the copy's node is gone: " + Peers.messageOf(e));
+        };
+      }
+    };
+  }
+
   private void readCopy(Call call) throws IOException {
-    try {
-      node.exports().read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
-    } catch (PeerException e) {
-      throw e.reason() == PeerException.Reason.FAILED ? Problem.notFound(Peers.messageOf(e)) : e;
-    }
+    node.exports().read(holder(call), call.pathParam("id"), call.pathParam("file"), body(call));
   }
 
   /// A part of a shard's state or of the catalog would pass for the whole.
