@@ -91,6 +91,14 @@ class FailingStoreTest {
   }
 
   @Test
+  void soDoesOneThatIsRefusedBeforeItsBodyIsRead() {
+    proxy.setFaults(_ -> Fault.DENIES_EARLY);
+
+    assertThatThrownBy(() -> store.write("file", out -> out.write(new byte[15 << 20])))
+        .hasMessageContaining("Access Denied");
+  }
+
+  @Test
   void aReadWhoseAnswerStopsHalfWayEnds() throws IOException {
     store.write("file", out -> out.write(new byte[100_000]));
     proxy.setFaults(_ -> Fault.STOPS_ANSWERING);

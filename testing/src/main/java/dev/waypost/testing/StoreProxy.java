@@ -26,7 +26,9 @@ public final class StoreProxy implements Closeable {
     FAILS_CONDITION,
     IS_DOWN,
     /// With a reason, and before the body if the client offers that.
-    DENIES
+    DENIES,
+    /// Denies it and hangs up, with its body unread.
+    DENIES_EARLY
   }
 
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -83,7 +85,12 @@ public final class StoreProxy implements Closeable {
         Thread.sleep(Long.MAX_VALUE);
       }
       Matcher length = LENGTH.matcher(head);
-      byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+      int bodyBytes = length.find() ? Integer.parseInt(length.group(1)) : 0;
+      if (fault == Fault.DENIES_EARLY) {
+        deny(client);
+        return fault;
+      }
+      byte[] body = in.readNBytes(bodyBytes);
       String request =
           head.toString().strip().replaceAll("(?i)\r\n(Connection|Expect): .*", "")
               + END

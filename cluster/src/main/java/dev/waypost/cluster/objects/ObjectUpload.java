@@ -1,17 +1,23 @@
 package dev.waypost.cluster.objects;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.AbortMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /// Sends an object of unknown length, with one part of it in memory. Each request carries its
@@ -19,6 +25,11 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class ObjectUpload extends OutputStream {
   /// An object can have 10,000 parts.
   private static final int PART_BYTES = 16 << 20;
+
+  /// A smaller body fits a socket's buffer, so its answer is read.
+  private static final int BUFFERED_BYTES = 16 << 10;
+
+  private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404);
 
   private final S3Client s3;
   private final String bucket;
@@ -79,12 +90,47 @@ final class ObjectUpload extends OutputStream {
     var body =
         RequestBody.fromContentProvider(
             () -> headway.sending(bytes), bytes.length, "application/octet-stream");
-    return headway.await(() -> request.apply(body));
+    try {
+      return headway.await(() -> request.apply(body));
+    } catch (SdkClientException e) {
+      if (bytes.length >= BUFFERED_BYTES && e.getCause() instanceof IOException) {
+        throwAnyRefusal(e);
+      }
+      throw e;
+    }
+  }
+
+  /// A store may refuse a body and hang up while it is being sent, and its answer is then lost.
+  /// Beginning an upload in parts takes the same rights, has no body, and changes no object.
+  private void throwAnyRefusal(SdkClientException broken) {
+    try {
+      String id = new Headway(patience).await(this::beginParts);
+      try {
+        var _ = new Headway(patience).await(() -> abort(id));
+      } catch (SdkException e) {
+        broken.addSuppressed(e);
+      }
+    } catch (S3Exception e) {
+      if (REFUSALS.contains(e.statusCode())) {
+        e.addSuppressed(broken);
+        throw e;
+      }
+    } catch (SdkException e) {
+      broken.addSuppressed(e);
+    }
+  }
+
+  private String beginParts() {
+    return s3.createMultipartUpload(begin -> begin.bucket(bucket).key(key)).uploadId();
+  }
+
+  private AbortMultipartUploadResponse abort(String id) {
+    return s3.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(id));
   }
 
   private void sendPart() {
     if (uploadId == null) {
-      uploadId = s3.createMultipartUpload(begin -> begin.bucket(bucket).key(key)).uploadId();
+      uploadId = beginParts();
     }
     byte[] bytes = unsent.toByteArray();
     int number = parts.size() + 1;
@@ -107,7 +153,7 @@ final class ObjectUpload extends OutputStream {
   @Override
   public void close() {
     if (uploadId != null) {
-      s3.abortMultipartUpload(abort -> abort.bucket(bucket).key(key).uploadId(uploadId));
+      var _ = abort(uploadId);
     }
   }
 }
