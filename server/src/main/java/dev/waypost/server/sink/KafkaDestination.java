@@ -268,6 +268,8 @@ final class KafkaDestination implements Destination {
     config.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, 10_000);
+    // Load balancers such as Azure's drop a connection in silence after four idle minutes.
+    config.put(ProducerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, 180_000);
     config.put(ProducerConfig.BATCH_SIZE_CONFIG, KafkaWindow.BATCH_BYTES);
     config.put(
         ProducerConfig.COMPRESSION_TYPE_CONFIG,
