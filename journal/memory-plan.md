@@ -37,7 +37,8 @@ Each was run once, on a shared machine.
 | 50,000 devices send shuffled backlogs to three nodes of 700 MB, and one is killed | Not run | They are refused at 171 MB counted, with 230 MB live. They are heard again 34 s after the load has stopped |
 | One node of 440 MB is started on 560,000 devices, which is three times its budget, and they report at full speed | Not run | It refuses at 90% live, and does not die |
 
-In that last run the node at first stayed just over the mark, for a minute with nothing to do. Its twelve open segments were at their least size, so nothing ended them. A node at the last mark now ends them all.
+In that last run the node at first stayed just over the mark, for a minute with nothing to do. Its open segments were at their least size, so nothing ended them. A node at the last mark now ends them all.
+That alone changed nothing: a heap dump showed 23 MB of written segments, which only the next entry would have let go. It now does that too, and then took positions in every ten seconds of the load. It is still close to the end: it had 29 full collections, and up to 436 MB in use.
 
 ## What is not reserved
 

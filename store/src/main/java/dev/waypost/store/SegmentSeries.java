@@ -126,7 +126,7 @@ final class SegmentSeries<H extends Head> {
     }
   }
 
-  private synchronized void recycleHeads() {
+  synchronized void recycleHeads() {
     for (Iterator<Cut<H>> all = unspent.iterator(); all.hasNext(); ) {
       Cut<H> cut = all.next();
       if (cut.segment.draft() == null || view.segments().lastIndexOf(cut.segment) < 0) {

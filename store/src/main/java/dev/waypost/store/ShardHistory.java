@@ -401,6 +401,11 @@ public final class ShardHistory {
     alertSeries.cut(lastStamp);
   }
 
+  /// Lets go of the positions whose segments have been written, as the next entry would.
+  public void releaseWritten() {
+    positionSeries.recycleHeads();
+  }
+
   /// How many positions are not in a segment yet.
   public long openPositions() {
     return positionSeries.view().head().rowCount();

@@ -89,6 +89,7 @@ public final class Checkpoints {
   /// might never have room again.
   void onHeapFull(ShardHistory history) {
     overfull = history.openPositions() > 0;
+    history.releaseWritten();
   }
 
   /// Follows [#onApplied]. An entry is routine if all that it orders is the end of a round.
