@@ -10,4 +10,4 @@
 - **Fix:** Under rules 7, `EpisodeRows.read` gives null for an empty set, a load keeps the flag as it was saved, a tick's delays end with it, and a snapshot says whether look-ups are answered.
 - **Not chosen:** Mending the two places that left an empty set, and the one that left the flag stale. The next such place would bring the bug back.
 - **Cost:** None that can be measured. A cluster that is still under rules 6 has all four.
-- **Test:** `ReloadTwinTest`. With each of the first three fixes left out in turn, it fails on 3, 2 and 1 of its first 20 seeds, and its usual seeds have one of each.
+- **Test:** `ReloadTwinTest`. With each of the first three fixes left out in turn, it fails on 3, 2 and 1 of its first 20 seeds, and its usual seeds have one of each. With all fixes, the twins agreed on the new seeds 3000 to 3999.
