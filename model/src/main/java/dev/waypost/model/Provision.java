@@ -272,6 +272,10 @@ public enum Provision {
   /// The log tells an outage from a slow save, and every shard hears of refusals for a limit.
   OUR_DELAYS_CHANGE_NO_ALERT(Rules.V7),
 
+  /// A row with no fix says nothing of its device's clock, and one that repeats the last fix puts
+  /// off no edit or linger.
+  ROWS_WITH_NO_NEWS_CHANGE_NOTHING(Rules.V7),
+
   /// An engine that was saved and loaded has the state of one that ran on, and no digest depends on
   /// a replica's files.
   THE_LOG_ALONE_DECIDES(Rules.V7),

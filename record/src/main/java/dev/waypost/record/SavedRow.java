@@ -9,6 +9,7 @@ import dev.waypost.geo.shape.Ground;
 import dev.waypost.model.ClusterEvent;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionCursor;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import dev.waypost.store.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -112,7 +113,10 @@ record SavedRow(
 
   /// Whether it showed the live engine that its device keeps our time.
   boolean isOnTime() {
-    return isPosition() && !isImported && Math.abs(leadMillis()) <= Limits.CLOCK_TOLERANCE_MILLIS;
+    return isPosition()
+        && !isImported
+        && Math.abs(leadMillis()) <= Limits.CLOCK_TOLERANCE_MILLIS
+        && (hasFix() || !rules.has(Provision.ROWS_WITH_NO_NEWS_CHANGE_NOTHING));
   }
 
   long seq() {

@@ -130,7 +130,8 @@ public final class Timeline {
   /// Whether a position is unusable, so that its time says little of the device's clock. A receiver
   /// with no fix often has no date either.
   private static boolean isBlind(Device device, Fix fix) {
-    return Tracker.isUnusable(device, fix) && fix.ownTime;
+    return Tracker.isUnusable(device, fix)
+        && (fix.ownTime || device.follows(Provision.ROWS_WITH_NO_NEWS_CHANGE_NOTHING));
   }
 
   /// Takes a device's first position.
@@ -201,6 +202,7 @@ public final class Timeline {
   private static boolean endsDoubt(Device device, Fix fix) {
     long step = fix.timeMillis - device.timeMillis();
     return device.has(Device.DOUBT | Device.LEAP)
+        && fix.ownTime
         && fix.vouched
         && step > 0
         && step <= Habits.rhythm(device).reachMillis();
@@ -211,7 +213,11 @@ public final class Timeline {
     long step = fix.timeMillis - device.timeMillis();
     long likely = Intervals.likelyMillis(device.intervals());
     boolean due = step <= (missing + 1.5) * (likely == 0 ? CLOCK_TOLERANCE_MILLIS : likely);
-    boolean ours = fix.vouched && fix.timeMillis <= world.wallMillis && step <= WILD_TIME_MILLIS;
+    boolean ours =
+        fix.ownTime
+            && fix.vouched
+            && fix.timeMillis <= world.wallMillis
+            && step <= WILD_TIME_MILLIS;
     if (step >= 0 && (due || ours) && !device.has(Device.DOUBT | Device.LEAP)) {
       trust(device, fix, fix.timeMillis);
       offer(device, fix, missing, step);

@@ -96,6 +96,7 @@ public final class Tracker {
       return Verdict.DROP;
     }
     into.wasHeld = false;
+    boolean isHeartbeat = isHeartbeat(device, fix);
     if (device.has(Device.PLACED)) {
       fix.timeMillis = Math.max(fix.timeMillis, device.believedTimeMillis());
     }
@@ -104,13 +105,13 @@ public final class Tracker {
       device.set(
           Device.MOVING,
           fix.statedDmps() >= MOVING_DMPS || hasTravelled(device, fix, fix.latE7, fix.lonE7));
-      device.heard(fix.arrivedAt);
+      hear(device, fix, isHeartbeat);
       into.setExact(fix.latE7, fix.lonE7);
       into.clearance = Clearance.NONE;
       return Verdict.BELIEVE;
     }
     if (CoarseFixes.coversPlace(device, fix)) {
-      return stayPut(device, fix, into);
+      return stayPut(device, fix, into, isHeartbeat);
     }
     if (device.has(Device.TENTATIVE)) {
       UnseenSilence.amidDoubt(world, device, fix, device.believedTimeMillis(), usualMillis(device));
@@ -131,20 +132,41 @@ public final class Tracker {
                 fix.statedDmps(),
                 into);
     if (verdict != Verdict.STALE) {
-      device.heard(fix.arrivedAt);
+      hear(device, fix, isHeartbeat);
     }
     return note(verdict, device, fix, into);
   }
 
+  /// Whether a position is the last fix again, under a new number. One whose time is not old by a
+  /// clock that we trust may only have a coarse clock, or have been dated by an estimate.
+  private boolean isHeartbeat(Device device, Fix fix) {
+    return fix.timeMillis == device.believedTimeMillis()
+        && fix.latE7 == device.latE7()
+        && fix.lonE7 == device.lonE7()
+        && fix.ownTime
+        && device.has(Device.KEEPS_TIME)
+        && device.wallAt(fix) - fix.timeMillis > Limits.CLOCK_TOLERANCE_MILLIS
+        && world.has(Provision.ROWS_WITH_NO_NEWS_CHANGE_NOTHING);
+  }
+
+  /// A heartbeat is timed before any edit, so it does not end the silence in which one reaches its
+  /// device. But it shows that no backlog is being held.
+  private static void hear(Device device, Fix fix, boolean isHeartbeat) {
+    device.heard(isHeartbeat ? device.heardAt() : fix.arrivedAt);
+    if (isHeartbeat) {
+      device.set(Device.SWEEP_SOON, true);
+    }
+  }
+
   /// Takes one of the [CoarseFixes] for a sign that the device is still at its place. That settles
   /// nothing near an edge.
-  private Verdict stayPut(Device device, Fix fix, Place into) {
+  private Verdict stayPut(Device device, Fix fix, Place into, boolean isHeartbeat) {
     TrackFilter.noteUnbroken(device.row(), device.filterAt());
     if (device.has(Device.TENTATIVE)) {
       world.count(Counter.UNUSABLE);
       return Verdict.STALE;
     }
-    device.heard(fix.arrivedAt);
+    hear(device, fix, isHeartbeat);
     into.fromRest = !device.has(Device.MOVING);
     device.set(Device.MOVING, false);
     into.setExact(device.placeLatE7(), device.placeLonE7());

@@ -23,6 +23,7 @@ import dev.waypost.geo.search.ZoneProbe;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -422,7 +423,8 @@ public final class Arrivals {
       if (fix.ownTime) {
         fix.undatedVersion = terms.undatedVersionAt(fix.timeMillis);
       }
-    } else {
+    } else if (!Tracker.isUnusable(device, fix)
+        || !world.has(Provision.ROWS_WITH_NO_NEWS_CHANGE_NOTHING)) {
       device.set(Device.KEEPS_TIME, onTime);
       if (onTime || showsPace(device, fix)) {
         device.set(Device.RECORDED, old && !onTime && isHurried(device, fix));

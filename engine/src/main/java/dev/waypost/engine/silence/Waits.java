@@ -14,6 +14,8 @@ import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Limits;
+import dev.waypost.model.Provision;
 
 /// Ends a device's waits when their time has come, and sets its timer for the next.
 public final class Waits {
@@ -83,8 +85,21 @@ public final class Waits {
   }
 
   public void afterPosition(Device device) {
-    if (mayAwait(device)) {
-      attend(device);
+    if (!mayAwait(device)) {
+      return;
+    }
+    // A heartbeat may be the first row of an upload, whose later ones would show the device gone.
+    boolean pauses =
+        device.has(Device.SWEEP_SOON)
+            && !device.isHeldUp()
+            && world.has(Provision.ROWS_WITH_NO_NEWS_CHANGE_NOTHING);
+    if (pauses) {
+      device.set(Device.SWEEP_SOON, false);
+    }
+    attend(device);
+    if (pauses && device.isBehindEdits()) {
+      device.set(Device.SWEEP_SOON, true);
+      timers.wakeBy(device, world.clock + Limits.SMALL_GAP_WAIT_MILLIS);
     }
   }
 
