@@ -1224,8 +1224,8 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: The node's metrics, for Prometheus
-      description: They name operators only to the admin key.
-      security: [{}, { key: [] }]
+      description: They need no key, and name operators only to the admin key.
+      security: []
       responses:
         "200": { description: The text exposition format., content: { text/plain: { schema: { type: string } } } }
 components:
