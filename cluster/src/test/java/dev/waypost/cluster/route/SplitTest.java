@@ -61,7 +61,7 @@ class SplitTest {
   @Test
   void theOwnerHandsItsSlicesOverAsTheyAreOnceEveryFollowerHasACheckpoint() throws IOException {
     start(12_000);
-    // With `-Dwaypost.level`, the shard has got its devices under older rules, in one engine.
+    // With `-Dwaypost.level`, the shard has got its devices under older rules.
     cluster.control.commit(Level.raise(cluster.control.view(), List.of(Level.KNOWN)));
     NodeId owner = cluster.owner(FIRST);
     await().until(() -> tickedSlices(cluster.replica(owner, FIRST)).size() == 8);
@@ -114,8 +114,7 @@ class SplitTest {
     }
     start(1_200);
     Shards owner = cluster.nodes.get(cluster.owner(FIRST)).shards();
-    boolean isUpgraded = Level.of(cluster.control.view()) == Level.KNOWN;
-    assertThat(slicesOf(owner.local(FIRST))).hasSizeBetween(isUpgraded ? 4 : 1, isUpgraded ? 8 : 1);
+    assertThat(slicesOf(owner.local(FIRST))).hasSizeBetween(4, 8);
 
     IDS.forEach(id -> disks.get(id).hangAfter(syncs + IDS.indexOf(id)));
     CompletableFuture<Void> split = owner.split(FIRST, slot);
