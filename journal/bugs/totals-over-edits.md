@@ -16,7 +16,8 @@ While writing the model I found one more. A stay that an edit ends has that edit
 
 **A single visit over a change of customer stays whole,** under its exit's value. Sharing it out by the second is fairer for a trailer that stands for weeks. But the manual has always said that a property is the visit's revision's, and programs add up `include=zone` to check totals. Sharing would also leave the first part of a stay unbilled when someone adds or corrects `customer` while the truck is inside.
 
-**A visit does not record its enter's revision.** So a part goes by time, among the revisions up to the visit's own. A recording meets an undated revision that was saved after all its times, and then that one governs the whole. A recording that also crosses a dated revision can get an earlier undated one for its first part.
+**A visit does not record its enter's revision.** So a part goes by time, among the revisions up to the visit's own. Only time from before the zone was drawn goes by the undated revision that the visit met.
+My first rule gave the whole dwell to a visit's own revision if that was undated and saved after the dwell, which I took to mean a recording. A tester showed that a retirement and a late uploader look the same, so that an operator could zero a locked time's bill. Tags also still went by the edit that ended a stay. Both are mended. A retired device's visit still has the tags of its retirement, as it had while it was open.
 
 **What compaction drops** is stood in for by the oldest kept revision. That can change `in_hours_s` only for a stay that began before the retention and the three days of `--backlog`.
 

@@ -135,6 +135,8 @@ class SharedSitesTest {
     assertThat(acme.get("/v1/sinks")).doesNotContain(id);
     assertRefused(404, id, () -> acme.delete("/v1/sinks/" + id));
     assertRefused(404, "prot", () -> nodes.getOfAll("zones/prot/devices?all_operators=true"));
+    assertRefused(
+        404, "vna", () -> nodes.getOfAll("visits/totals?by=zone&all_operators=true&device=vna"));
     assertRefused(400, "all_operators", () -> nodes.get("visits?all_operators=true"));
   }
 }

@@ -91,6 +91,27 @@ class TotalsOverEditsTest {
     drive(List.of(new Call(MARCH + 1, MARCH + 20)));
 
     assertThat(totals(0, "", "")).isEqualTo(Map.of("adler", List.of(1, 8, 8, 5)));
+    assertThat(totals(0, "", "&tag=adler")).containsOnlyKeys("adler");
+  }
+
+  @Test
+  void norIsOneThatIsRetiredAfterAnUndatedEdit() throws IOException {
+    save(new Terms(0, "adler", 0, 24));
+    nodes.call(
+        "POST",
+        "positions",
+        "device,seq,time,lat,lon\nvan,1,%s,52,21\nvan,2,%s,52,21"
+            .formatted(time(MARCH), time(MARCH + 10)));
+    await().until(() -> nodes.get("visits").findValuesAsText("dwell_s").contains("36000"));
+    nodes.putZone("dock", "'customer': 'berg', 'opening_hours': 'UTC; daily 23:00-23:10'");
+    nodes.call(
+        "POST", "positions", "device,seq,time,lat,lon\nvan,3,%s,52,21".formatted(time(MARCH + 11)));
+    nodes.client().http().delete("/v1/devices/van?operator=acme");
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(totals(0, "in", "")).isEqualTo(Map.of("adler", List.of(1, 11, 11, 8))));
   }
 
   private void save(Terms next) throws IOException {

@@ -227,11 +227,19 @@ class OsmAndTest {
         "2026-03-01T08:00Z",
         "20260301T080000Z",
         "2026/03/01%2008:00:00",
+        "20260301080000",
+        "20260301080000.000",
         "1772352000.0"
       })
   void aTimeWithADayDatesItsFix(String time) throws Exception {
     assertThat(post("?id=van&lat=52&lon=21&time=" + time, "").body()).contains("\"saved\":1");
     assertThat(nodes.shards.saved().getFirst().timeMillis()).isEqualTo(1_772_352_000_000L);
+  }
+
+  @Test
+  void aTimeThatCannotBeReadCostsNoFix() throws Exception {
+    assertThat(post("?id=van&seq=1&lat=52&lon=21&time=01/03/2026%2008:00:00", "").body())
+        .contains("\"saved\":1");
   }
 
   @Test

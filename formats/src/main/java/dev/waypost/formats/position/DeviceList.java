@@ -53,9 +53,9 @@ public final class DeviceList {
     if (csv.mayBeComment()) {
       throw new FormatException(CsvReader.COMMENT_OR_ROW);
     }
-    if (csv.header().size() == 1 && csv.mayBeSeveral(0)) {
+    if (csv.mayHaveOtherDelimiter()) {
       throw new FormatException(
-          "this may be several values under one column name: name each column, or put quotes round the id");
+          "this may be several values in one cell: separate them as the header does, or put quotes round the id");
     }
     Slice id =
         CsvWriter.unguard(

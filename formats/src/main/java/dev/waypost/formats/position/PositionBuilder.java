@@ -23,6 +23,7 @@ import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ public final class PositionBuilder {
   private final int[] starts = new int[FIELDS];
   private final int[] ends = new int[FIELDS];
   private final int[] ranks = new int[FIELDS];
-  private final int[] emptyRanks = new int[FIELDS];
+  private boolean hasEmptyPlace;
 
   private String operatorSource = "the field \"operator\"";
   private long untimedRows;
@@ -102,7 +103,7 @@ public final class PositionBuilder {
     portIsRefused = false;
     lastResort = null;
     Arrays.fill(ranks, UNSET);
-    Arrays.fill(emptyRanks, UNSET);
+    hasEmptyPlace = false;
   }
 
   /// Null or blank text leaves the field as it is.
@@ -152,7 +153,7 @@ public final class PositionBuilder {
     if (length == 0) {
       setEmpty(field, rank);
     }
-    if (length == 0 || rank > Math.min(ranks[i], emptyRanks[i])) {
+    if (length == 0 || rank > ranks[i] || (hasEmptyPlace && field.isAxis(rank))) {
       return;
     }
     if (field == PositionField.DEVICE
@@ -174,10 +175,13 @@ public final class PositionBuilder {
   /// A row that has its coordinates under a name, and leaves them empty, has no fix. Its `x` and
   /// `y` are then something else, such as an accelerometer's.
   void setEmpty(PositionField field, int rank) {
-    if (field == PositionField.LAT || field == PositionField.LON) {
-      int i = field.ordinal();
-      emptyRanks[i] = Math.min(emptyRanks[i], rank);
-      ranks[i] = ranks[i] > rank ? UNSET : ranks[i];
+    if ((field == PositionField.LAT || field == PositionField.LON) && !field.isAxis(rank)) {
+      hasEmptyPlace = true;
+      for (PositionField each : List.of(PositionField.LAT, PositionField.LON)) {
+        if (each.isAxis(ranks[each.ordinal()])) {
+          ranks[each.ordinal()] = UNSET;
+        }
+      }
     }
   }
 

@@ -71,4 +71,9 @@ public enum PositionField implements FieldNames.Field {
   public List<String> foldedNames() {
     return foldedNames;
   }
+
+  /// Whether a name of that rank is `x` or `y`, which come last.
+  boolean isAxis(int rank) {
+    return (this == LAT || this == LON) && rank >= foldedNames.size() - 1;
+  }
 }

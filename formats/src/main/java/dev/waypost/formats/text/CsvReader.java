@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /// Splits delimited text into records, in place. Unlike a general CSV parser it recovers from a
@@ -19,8 +20,9 @@ public final class CsvReader {
   private static final char[] DELIMITERS = {',', ';', '\t', '|'};
   private static final int MAX_LINES_ABOVE_HEADER = 30;
 
-  /// With fewer, a line above the header is a title and its date.
-  private static final int FEWEST_CELLS_OF_A_ROW = 3;
+  /// A word beside others, a day or a time. No id or coordinate has one, apart from WKT.
+  private static final Pattern OF_A_TITLE =
+      Pattern.compile("\\p{L}{3}[\\s:=]|\\s\\p{L}{3}|\\d[-./]\\d\\d?[-./]\\d|\\d:\\d\\d");
 
   private static final int MAX_HEADER_CHARS = 1 << 16;
   private static final int MAX_LATER_HEADER_CHARS = 4096;
@@ -69,7 +71,7 @@ public final class CsvReader {
             requireNoRowAmong(passed);
             return true;
           }
-          if (mayHoldDelimiters && filled(header) >= FEWEST_CELLS_OF_A_ROW) {
+          if (mayHoldDelimiters && !header.isEmpty()) {
             passed.add(new Passed(line(), candidate, header));
           }
           widest = header.size() > widest.size() ? header : widest;
@@ -87,14 +89,19 @@ public final class CsvReader {
   private void requireNoRowAmong(List<Passed> titles) {
     for (Passed title : titles) {
       if (title.delimiter == delimiter
-          && 2 * filled(title.values) > header.size()
+          && 2 * title.values.size() > header.size()
           && !title.values.getFirst().startsWith("#")
-          && rule.givesPlace(title.values, header)) {
+          && rule.givesPlace(
+              title.values.stream().map(CsvReader::unlessOfATitle).toList(), header)) {
         throw new FormatException(
             "line %d looks like a row, but the first header is on line %d: put a header above it"
                 .formatted(title.line, line()));
       }
     }
+  }
+
+  private static String unlessOfATitle(String value) {
+    return OF_A_TITLE.matcher(value).find() && value.indexOf('(') < 0 ? "" : value;
   }
 
   private List<String> undividedNames() throws IOException {
@@ -105,8 +112,12 @@ public final class CsvReader {
     return names;
   }
 
-  /// Whether another delimiter would divide this value of the current record.
-  public boolean mayBeSeveral(int column) throws IOException {
+  /// Whether the current record is one value, which another delimiter would divide.
+  public boolean mayHaveOtherDelimiter() throws IOException {
+    return fields == 1 && mayBeSeveral(0);
+  }
+
+  private boolean mayBeSeveral(int column) throws IOException {
     Slice value = text.view(view, starts[column], ends[column]);
     return value.chars().anyMatch(c -> String.valueOf(DELIMITERS).indexOf(c) >= 0)
         && !isQuoted(column);

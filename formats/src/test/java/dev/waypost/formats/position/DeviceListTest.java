@@ -22,6 +22,7 @@ class DeviceListTest {
         "Vehicle|No\nżuk 1|1\n007|2",
         "Device;Name, first\nżuk 1;Curtain\n007;Reefer",
         "#;device\n1;żuk 1\n2;007",
+        "Trailers in May 2026\ndevice\nżuk 1\n007",
         "device;\nżuk 1;\n007;",
         "\"Device, name\"\nżuk 1\n007",
         "Tracker;;\nNo;Device;Owner\n1;żuk 1;Anna\n2;007;Jan",
@@ -44,6 +45,8 @@ class DeviceListTest {
           device,owner/t1,Anna/,Jan   | line 3: device is missing
           Unique;ID/7;t1              | found no device column
           device/t1/t2;Reefer         | line 3: this may be several values
+          device,name/t1,A/t2;B       | line 3: this may be several values
+          t1/t2/device/t3             | line 1 looks like a row
           imei/3.56938E+14            | line 2
           """)
   void aDoubtfulOneIsRefused(String lines, String cause) {

@@ -440,6 +440,10 @@ class PositionReaderTest {
   void rowsAboveTheFirstHeaderAreNoTitles() {
     assertThatThrownBy(() -> positions("żuk 7,0,2027-01-05T11:59:55Z,52.2,-21.5\n" + CSV))
         .hasMessageContaining("line 1 looks like a row, but the first header is on line 2");
+    assertThatThrownBy(() -> positions("v,0,52.2,21.5,,,,,\ndevice,seq,lat,lon,a,b,c,d,e\n"))
+        .hasMessageContaining("line 1 looks like a row");
+    assertThat(positions("Vehicle,WX 123,Period,01.01.2027,31.01.2027\n" + CSV).rows())
+        .isEqualTo(TRIP);
     assertThat(positions("Fleet 7,,,2027-01-05,\n" + CSV).rows()).isEqualTo(TRIP);
   }
 
@@ -456,6 +460,12 @@ class PositionReaderTest {
 
     assertThat(read.rows()).isEqualTo(TRIP);
     assertThat(read.refusedLines()).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void butFromAnotherSpellingOfTheirName() {
+    String one = ONE.replace("\"lat\"", "\"lat\":null,\"latitude\"");
+    assertThat(positions(one + "\n" + TWO).rows()).isEqualTo(TRIP);
   }
 
   @Test

@@ -69,14 +69,26 @@ public final class KnownNames {
     }
   }
 
-  /// One that was retired, erased or only imported counts.
   void requireDevice(String operator, String id) {
-    if (queries.device(operator, id).isEmpty()
-        && !hasPositions(Selection.of(operator).withDevice(id))
-        && edits.control().view().ofOperator(ErasureOrders.ALL, operator).stream()
-            .noneMatch(order -> id.equals(order.device()))) {
+    if (!hasDevice(operator, id)) {
       throw DevicesApi.unknown(operator, id);
     }
+  }
+
+  void requireDevice(List<String> operators, String id) {
+    if (operators.size() == 1) {
+      requireDevice(operators.getFirst(), id);
+    } else if (operators.stream().noneMatch(operator -> hasDevice(operator, id))) {
+      throw Problem.notFound("no operator has a device '%s'".formatted(id));
+    }
+  }
+
+  /// One that was retired, erased or only imported counts.
+  private boolean hasDevice(String operator, String id) {
+    return queries.device(operator, id).isPresent()
+        || hasPositions(Selection.of(operator).withDevice(id))
+        || edits.control().view().ofOperator(ErasureOrders.ALL, operator).stream()
+            .anyMatch(order -> id.equals(order.device()));
   }
 
   void requireTag(List<String> operators, String tag) {

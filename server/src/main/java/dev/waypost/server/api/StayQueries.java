@@ -114,8 +114,8 @@ public record StayQueries(ClusterQueries queries, CatalogAccess edits, KnownName
       names.requireTag(asked.operators, tag);
     }
     String device = asked.selection.device();
-    if (device != null && totals.isEmpty() && !asked.isForAll()) {
-      names.requireDevice(asked.selection.operator(), device);
+    if (device != null && totals.isEmpty()) {
+      names.requireDevice(asked.operators, device);
     }
     String property = totals.unseenProperty();
     if (property != null) {

@@ -3,8 +3,11 @@ package dev.waypost.server.api;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.waypost.catalog.SavedZones;
+import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.query.Stay;
+import dev.waypost.model.Alert;
 import dev.waypost.server.http.Call;
+import dev.waypost.server.sink.VisitPart;
 import dev.waypost.server.sink.ZoneTags;
 import dev.waypost.store.Selection;
 import dev.waypost.store.Visit;
@@ -17,6 +20,7 @@ final class VisitCriteria {
   private final NamedGroups groups;
   private final @Nullable ZoneTags zoneTags;
   private final TaggedZones tagged;
+  private final Catalog catalog;
   private final List<String> tags;
   private final long nowMillis;
   private final long minDwellMillis;
@@ -30,6 +34,7 @@ final class VisitCriteria {
     zoneTags =
         saved == null ? null : new ZoneTags((owner, zone, _) -> saved.revisions(owner, zone));
     tagged = edits.tagged();
+    catalog = edits.catalog();
     nowMillis = saved == null ? 0 : saved.timeMillis();
     minDwellMillis = 1000L * call.intParam("min_dwell_s", 0, 0, Integer.MAX_VALUE);
     Params.requireInOrder(call, "exited_from", "exited_to");
@@ -82,7 +87,9 @@ final class VisitCriteria {
     int revision =
         visit.exitedAtMillis() == null
             ? known.revisionAt(operator, visit.zone(), nowMillis, visit.revision())
-            : visit.revision();
+            : (visit.flags() & Alert.ZONE_EDIT) == 0
+                ? visit.revision()
+                : VisitPart.lastRevisionOf(operator, visit, catalog.zones().revisions());
     return known.hasAny(tags, operator, visit.zone(), revision, visit.lastInsideAtMillis());
   }
 

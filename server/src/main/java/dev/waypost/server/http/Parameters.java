@@ -15,9 +15,19 @@ record Parameters(Set<String> names, Set<String> repeatable, boolean open) {
   static final Parameters NONE = new Parameters(Set.of(), Set.of(), false);
   static final Parameters ANY = new Parameters(Set.of(), Set.of(), true);
 
-  /// Passing over an empty one, as from an unset variable, would widen or misdate the request.
+  /// Passing over an empty one, as from an unset variable, would change what is asked.
   private static final Set<String> NARROWING =
-      Set.of("operator", "from", "to", "exited_from", "exited_to", "effective_at");
+      Set.of(
+          "operator",
+          "from",
+          "to",
+          "exited_from",
+          "exited_to",
+          "effective_at",
+          "free_s",
+          "hours",
+          "join_gap_s",
+          "min_dwell_s");
 
   /// Returns each parameter's values, or throws a 400.
   Map<String, List<String>> read(@Nullable String query) {

@@ -9,7 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /// A stretch of a visit's dwell, with the number of its zone's revision that was in force then.
-record VisitPart(int revision, long fromMillis, long toMillis) {
+public record VisitPart(int revision, long fromMillis, long toMillis) {
+  /// The revision by which a closed visit is billed. An edit or a retirement ends it under one that
+  /// may have begun after the device was last inside.
+  public static int lastRevisionOf(String operator, Visit visit, Revisions all) {
+    return (visit.flags() & (Alert.ZONE_EDIT | Alert.RETIRED)) == 0
+        ? visit.revision()
+        : of(visit, all.find(operator, visit.zone(), visit.revision()), all).getFirst().revision;
+  }
+
   /// The whole dwell, the last part first. No revision after the visit's own has any, so a later
   /// edit changes nothing.
   ///
@@ -18,10 +26,6 @@ record VisitPart(int revision, long fromMillis, long toMillis) {
     long start = visit.enteredAtMillis();
     long until = start + visit.dwellMillis();
     boolean endedByEdit = (visit.flags() & Alert.ZONE_EDIT) != 0;
-    if (own == NONE || (!endedByEdit && !all.dated(own) && all.fromMillis(own) > until)) {
-      // Only a recording or a wrong clock meets an undated revision before it is saved.
-      return List.of(new VisitPart(visit.revision(), start, until));
-    }
     List<VisitPart> parts = new ArrayList<>(1);
     int standIn = NONE;
     for (int each = own; each != NONE; each = all.previous(each)) {

@@ -112,11 +112,12 @@ public final class ZoneHours {
     return sum;
   }
 
-  /// The last revision under which the device was inside.
+  /// See [VisitPart#lastRevisionOf].
   public int lastRevisionOf(String operator, Visit visit) {
-    return (visit.flags() & Alert.ZONE_EDIT) == 0
-        ? visit.revision()
-        : partsOf(operator, visit).getFirst().revision();
+    if ((visit.flags() & (Alert.ZONE_EDIT | Alert.RETIRED)) != 0) {
+      var _ = of(operator, visit, visit.revision()); // It fetches what this node lacks.
+    }
+    return VisitPart.lastRevisionOf(operator, visit, revisions.get());
   }
 
   private List<VisitPart> partsOf(String operator, Visit visit) {

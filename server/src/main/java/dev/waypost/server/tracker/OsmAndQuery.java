@@ -14,6 +14,7 @@ import static dev.waypost.formats.position.PositionField.SPEED_MPS;
 import static dev.waypost.formats.position.PositionField.TIME;
 import static dev.waypost.formats.position.PositionField.VALID;
 
+import dev.waypost.formats.FormatException;
 import dev.waypost.formats.position.Hdop;
 import dev.waypost.formats.position.PositionBuilder;
 import dev.waypost.formats.position.PositionOptions;
@@ -46,10 +47,13 @@ final class OsmAndQuery {
 
   private static final Pattern MILLIS = Pattern.compile("\\d{13}");
 
+  /// As modems print a day and its time. As milliseconds, it would be in the 27th century.
+  private static final Pattern COMPACT = Pattern.compile("^(20\\d{6})(\\d{6}(\\.\\d+)?)$");
+
   /// A `time` with a day in it. Other senders' may be a time of day, or the time since a start.
   private static final Pattern DATED =
       Pattern.compile(
-          "1\\d{9}(\\d{3})?([.,]\\d+)?|20\\d{6}[T ]?\\d{4}.*|.*(\\d{4}[-/.]\\w+[-/.]\\d|[-/. ]\\d{4}[T, ]).*\\d:\\d\\d.*");
+          "1\\d{9}(\\d{3})?([.,]\\d+)?|20\\d{6}([T ]\\d{4}|\\d{6}).*|.*(\\d{4}[-/.]\\w+[-/.]\\d|[-/. ]\\d{4}[T, ]).*\\d:\\d\\d.*");
 
   private final Map<String, String> parameters = new HashMap<>();
   private final @Nullable String userAgent;
@@ -161,10 +165,23 @@ final class OsmAndQuery {
 
   /// The plus of an offset that was not escaped arrives as a blank.
   private @Nullable String timestamp() {
+    String text = parameters.get("timestamp");
+    if (text != null) {
+      return respelled(text);
+    }
     String time = parameters.get("time");
-    boolean dated = time != null && DATED.matcher(time).matches();
-    String text = parameters.getOrDefault("timestamp", dated ? time : null);
-    return text == null ? null : BLANK_FOR_PLUS.matcher(text).replaceFirst("$1+");
+    try {
+      return time != null && DATED.matcher(time).matches()
+          ? Long.toString(IN_UTC.millis(respelled(time), "time"))
+          : null;
+    } catch (FormatException _) {
+      return null; // Its order of day and month, for one, must not cost the fix.
+    }
+  }
+
+  private static String respelled(String time) {
+    String plussed = BLANK_FOR_PLUS.matcher(time).replaceFirst("$1+");
+    return COMPACT.matcher(plussed).replaceFirst("$1T$2");
   }
 
   /// Some trackers join parameters with a semicolon, or with `&amp;`. Only an id keeps one, and
