@@ -187,8 +187,7 @@ class WaitsIT {
     cluster.withCommandPrefix(_ -> List.of()).start().awaitHealthy();
 
     Instant from = Instant.now();
-    // Its erasure reaches up to its shard's first entry by the right time.
-    shell.lines(sending("van", from.plusSeconds(30)) + " --wait");
+    shell.lines(sending("bus", from) + " --wait");
     shell.lines(sending("truck", from) + " --wait");
 
     assertThat(shell.lines("waypost alerts --from " + from)).hasSize(2);

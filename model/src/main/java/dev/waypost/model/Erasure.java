@@ -56,11 +56,6 @@ public record Erasure(
         Math.max(orderedMillis, lastMillis + 1));
   }
 
-  /// The same order, given at another time.
-  public Erasure orderedAt(long millis) {
-    return new Erasure(id, operator, device, fromMillis, toMillis, millis);
-  }
-
   /// False for an echo.
   public boolean takesRows() {
     return !id.contains(ECHO);

@@ -132,7 +132,7 @@ public final class Publishing {
         .forEachSince(
             job.operator(),
             truth.device(),
-            lateMillis * 1000,
+            host.archive().history().clock().stampAt(lateMillis * 1000),
             row ->
                 row.loggedAtMillis() <= lateMillis
                     || row.event() != ClusterEvent.NONE

@@ -55,6 +55,14 @@ public record Recomputed(NavigableMap<String, byte[]> notes) {
         .map(note -> note.without(stretch -> !job.touches(stretch)));
   }
 
+  /// Whether one that overlaps this job's period is dated after `millis`, and after the job.
+  public boolean hasLaterThan(Recomputation job, long millis) {
+    return notesOf(job.operator()).values().stream()
+        .map(note -> Note.fromBytes(note).job)
+        .filter(other -> other.fromMillis() < job.toMillis() && other.toMillis() > job.fromMillis())
+        .anyMatch(other -> other.throughMillis() > Math.max(millis, job.throughMillis()));
+  }
+
   /// Takes some of an operator's stretches out of the omissions.
   void forget(String operator, Predicate<Unjudged> unwanted) {
     notesOf(operator).replaceAll((_, note) -> Note.fromBytes(note).without(unwanted).toBytes());

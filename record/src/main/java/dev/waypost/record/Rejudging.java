@@ -159,7 +159,7 @@ public final class Rejudging implements AutoCloseable {
             job.operator(),
             job.firstStampOf(fromMillis),
             lateMillis,
-            row -> job.counts(row.isImported(), row.loggedAtMillis())),
+            (row, savedMillis) -> job.counts(row.isImported(), savedMillis)),
         new SlotPiles(room.scratchFolder, room.pileBytes, room.isDiskFull));
   }
 

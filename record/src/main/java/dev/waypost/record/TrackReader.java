@@ -6,6 +6,7 @@ import dev.waypost.geo.ZoneCatalog;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.store.GatheredTracks;
 import dev.waypost.store.Selection;
+import dev.waypost.store.ShardHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,11 +53,21 @@ final class TrackReader {
                 period.operator(),
                 requireNonNull(period.device()),
                 stamp,
-                row -> (row.isImported() && row.loggedAtMillis() > usedMillis) || reader.take(row));
+                row ->
+                    (row.isImported() && savedMillis(archive.history(), row) > usedMillis)
+                        || reader.take(row));
     if (reader.number == MOST_READ) {
       throw new UnreviewableException(Unjudged.Cause.TOO_MANY_POSITIONS);
     }
     return isWhole ? UntimedRows.placed(archive, reader.rows) : null;
+  }
+
+  /// A row that says it was logged in the future came before the clocks were set back.
+  private static long savedMillis(ShardHistory history, PositionCursor row) {
+    long millis = row.loggedAtMillis();
+    return millis > history.lastMicros() / 1000
+        ? history.clock().correctedMillis(millis, millis * 1000)
+        : millis;
   }
 
   /// Those of a part of a gathered track.

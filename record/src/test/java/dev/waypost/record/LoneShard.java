@@ -164,7 +164,6 @@ final class LoneShard implements Reviewer.Host {
             Map.of(),
             ended.judgedMillis(),
             StampClock.PLAIN,
-            nowMillis,
             true);
     history().setErased(new Erased(List.of(logged)));
   }

@@ -19,7 +19,9 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Erased;
 import dev.waypost.store.Selection;
+import dev.waypost.store.StampClock;
 import dev.waypost.store.Visit;
+import dev.waypost.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -335,6 +337,48 @@ class RecomputingTest {
     }
     assertThat(times(shard)).filteredOn(visit -> visit.contains("dock")).hasSize(3);
     shard.checkFeed();
+  }
+
+  @Test
+  void historyThatWasImportedByAFastClockCountsOnceThatIsSetBack() throws IOException {
+    LoneShard shard = shard(RIGHT_DOCK);
+    shard.passUntil(START_MILLIS + DAY);
+    shard.importHistory(shuttle());
+    long rightMillis = shard.nowMillis() - 10 * HOUR;
+    shard.history().cut();
+    shard.history().setClock(new StampClock(shard.history().lastStamp(), rightMillis * 1000));
+
+    try (Rejudging run = judge(shard, jobAt(shard, rightMillis))) {
+      assertThat(run.counts().positions()).isEqualTo(shuttle().size());
+    }
+  }
+
+  @Test
+  void aJobThatWasAppliedByAFastClockIsKnownByItsDate() throws IOException {
+    LoneShard shard = shard();
+    Recomputation job = jobAt(shard, START_MILLIS + DAY);
+    note(shard, jobAt(shard, START_MILLIS + 2 * DAY));
+
+    assertThat(shard.archive().recomputed().hasLaterThan(job, START_MILLIS + DAY)).isTrue();
+    assertThat(shard.archive().recomputed().hasLaterThan(job, START_MILLIS + 2 * DAY)).isFalse();
+  }
+
+  @Test
+  @KnownBug("recomputation-by-a-fast-clock")
+  void andGivesWayToOneThatBeginsAfterIt() throws IOException {
+    LoneShard shard = shard();
+    note(shard, jobAt(shard, START_MILLIS + 2 * DAY));
+    Recomputation next = jobAt(shard, START_MILLIS + DAY);
+    note(shard, next);
+
+    assertThat(shard.archive().recomputed().overlapping(Selection.of(OPERATOR).withDevice("van")))
+        .endsWith(next);
+  }
+
+  private static Recomputation jobAt(LoneShard shard, long millis) {
+    long version = shard.zones.catalog().version();
+    return new Recomputation(
+        OPERATOR, START_MILLIS, START_MILLIS + 3 * HOUR, Set.of(), Set.of(), version, millis);
   }
 
   private LoneShard shard(Zone... corrections) throws IOException {

@@ -31,7 +31,6 @@ public final class Erased {
   /// @param judgedMillis the time of the last position that the device had been judged by when its
   ///   open stays were ended, or absent. Its next position inside such a zone began a new stay
   /// @param clock the shard's, when it logged the erasure
-  /// @param givenMillis the order's own date, which may since have turned out to be ahead
   /// @param goesByEntries see [#coversRow]
   public record Logged(
       Erasure order,
@@ -41,20 +40,10 @@ public final class Erased {
       Map<String, Long> ended,
       long judgedMillis,
       StampClock clock,
-      long givenMillis,
       boolean goesByEntries) {
     /// For one that has ended no stay.
     public Logged(Erasure order, long stamp, long hiddenStamp, Set<String> episodes) {
-      this(
-          order,
-          stamp,
-          hiddenStamp,
-          episodes,
-          Map.of(),
-          Position.ABSENT,
-          StampClock.PLAIN,
-          order.orderedMillis(),
-          true);
+      this(order, stamp, hiddenStamp, episodes, Map.of(), Position.ABSENT, StampClock.PLAIN, true);
     }
 
     public boolean isHidden() {
@@ -78,13 +67,7 @@ public final class Erased {
     }
 
     public ErasedPeriod period() {
-      return new ErasedPeriod(
-          order, ErasedPeriod.loggedAt(given(), clock.millis(stamp)).knownMillis());
-    }
-
-    /// The order with its own date.
-    public Erasure given() {
-      return givenMillis == order.orderedMillis() ? order : order.orderedAt(givenMillis);
+      return ErasedPeriod.loggedAt(order, clock.millis(stamp));
     }
 
     /// See [ErasedPeriod#covers].

@@ -143,7 +143,7 @@ public final class ExpiringTimes {
     long readBytes = 0;
     for (Segment<H> segment : series.view().segments().reversed()) {
       if (order.changes(segment.id())) {
-        var latest = new Latest(byOperator, log.clock().millis(segment.id().lastStamp()));
+        var latest = new Latest(byOperator, segment.id().lastStamp() / 1000);
         if (readBytes > MAX_READ_BYTES || !isRead(segment, reading, latest)) {
           latest.add(EVERY_OPERATOR, latest.arrivedByMillis());
         }

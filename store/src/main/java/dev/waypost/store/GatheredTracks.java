@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,13 @@ import org.jspecify.annotations.Nullable;
 /// ```
 public final class GatheredTracks implements AutoCloseable {
   /// An operator's rows that were saved after a stamp and by a time, and that pass a test.
-  public record Saved(
-      String operator, long sinceStamp, long throughMillis, Predicate<PositionCursor> counts) {}
+  public record Saved(String operator, long sinceStamp, long throughMillis, RowTest counts) {}
+
+  @FunctionalInterface
+  public interface RowTest {
+    /// @param savedMillis the row's own, unless the clocks have since been set back
+    boolean test(PositionCursor row, long savedMillis);
+  }
 
   private record Piece(long afterStamp, long lastStamp, CodedTrack coded) {}
 
@@ -47,7 +51,13 @@ public final class GatheredTracks implements AutoCloseable {
   private final PositionWriter decoded = new PositionWriter();
   private final ByteWriter record = new ByteWriter();
   private final TrackCodec codec = new TrackCodec(0);
+  private final StampClock clock;
+
+  /// All that counts is in the segment that starts here, or in an earlier one.
+  private final long headAfterStamp;
+
   private long readStamp;
+  private boolean isRead;
 
   /// It leaves out erased rows, and closes `piles`.
   ///
@@ -63,6 +73,8 @@ public final class GatheredTracks implements AutoCloseable {
     this.slots = slots;
 
     this.saved = saved;
+    clock = archive.clock();
+    headAfterStamp = archive.headAfterStamp();
     this.piles = piles;
     skipsSegments = !archive.isInOldestSegment(saved.sinceStamp);
     readStamp = skipsSegments ? saved.sinceStamp : 0;
@@ -71,7 +83,7 @@ public final class GatheredTracks implements AutoCloseable {
 
   /// Reads one more segment, or returns false if all have been read.
   public boolean readSegment() throws IOException {
-    if (archive.clock().millis(readStamp) > saved.throughMillis) {
+    if (isRead) {
       return false;
     }
     readStamp =
@@ -80,6 +92,7 @@ public final class GatheredTracks implements AutoCloseable {
             saved.operator(),
             slots,
             (after, last) -> coded -> sift(new Piece(after, last, coded)));
+    isRead = readStamp > headAfterStamp;
     return true;
   }
 
@@ -147,9 +160,9 @@ public final class GatheredTracks implements AutoCloseable {
         decoded,
         () -> {
           for (PositionCursor row = decoded.cursor(); row.next(); ) {
-            if (archive.clock().correctedMillis(row.loggedAtMillis(), piece.lastStamp)
-                    <= saved.throughMillis
-                && saved.counts.test(row)
+            long savedMillis = clock.correctedMillis(row.loggedAtMillis(), piece.lastStamp);
+            if (savedMillis <= saved.throughMillis
+                && saved.counts.test(row, savedMillis)
                 && Erased.covering(erasures, row, piece.lastStamp) == null) {
               taker.accept(row);
             }

@@ -148,6 +148,10 @@ public final class PositionArchive {
         .reduce(0, Math::max);
   }
 
+  long headAfterStamp() {
+    return series.view().headAfterStamp();
+  }
+
   /// Chooses a visitor for the part of a segment that lies between two stamps.
   interface PartVisitors {
     CodedTrack.Visitor of(long afterStamp, long lastStamp);

@@ -9,7 +9,6 @@ import dev.waypost.cluster.upkeep.Expiry;
 import dev.waypost.cluster.upkeep.RetentionPolicy;
 import dev.waypost.cluster.upkeep.SureTime;
 import dev.waypost.store.Retention;
-import dev.waypost.store.StampClock;
 import dev.waypost.store.UnknownObjects;
 import java.time.Duration;
 import java.util.List;
@@ -38,10 +37,9 @@ final class Orphans {
   private Retention byAge(Shard shard) {
     RetentionPolicy policy = RetentionPolicy.in(control.refresh());
     long nowMicros = sureTime.surely(shard.history().lastMicros());
-    StampClock clock = sureTime.agingClock(shard.history());
     return new Retention(
-        clock.stampAt(Expiry.ago(nowMicros, policy.positionsS(), 1)),
-        clock.stampAt(Expiry.ago(nowMicros, policy.alertsS(), 1)),
+        Expiry.ago(nowMicros, policy.positionsS(), 1),
+        Expiry.ago(nowMicros, policy.alertsS(), 1),
         0,
         Map.of());
   }

@@ -189,18 +189,7 @@ public final class Erasures {
     if (!open.isEmpty() && owned.stream().anyMatch(shard -> shard.slots().from() == 0)) {
       settle(open.stream().filter(order -> !isRestored(view, order)).toList());
     }
-    owned.stream().filter(shard -> shard.slots().from() == 0).forEach(shard -> redate(shard, view));
     leftovers.tables().shed();
-  }
-
-  /// Gives the orders the dates that a shard has for them, which differ after a wrong clock.
-  private void redate(Shard shard, ControlView view) {
-    for (Erased.Logged logged : shard.history().erased().all()) {
-      Erasure order = logged.order();
-      if (view.get(ErasureOrders.ALL, order.id()).filter(row -> !row.equals(order)).isPresent()) {
-        control.put(ErasureOrders.ALL, order.id(), order);
-      }
-    }
   }
 
   /// A shard lacks erasures that are done if an override has started it empty, or from a replica

@@ -103,7 +103,8 @@ public final class Feed {
         STAMP_AT,
         (history, micros) ->
             new ByteWriter()
-                .varint(history.clock().stampAt(new ByteReader(micros).varint()))
+                .varint(
+                    history.clock().placeAt(new ByteReader(micros).varint(), history.lastStamp()))
                 .toByteArray());
   }
 

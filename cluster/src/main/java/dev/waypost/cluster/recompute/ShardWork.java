@@ -19,6 +19,7 @@ import dev.waypost.record.Recomputation;
 import dev.waypost.record.Recomputed;
 import dev.waypost.record.Rejudging;
 import dev.waypost.store.Erased;
+import dev.waypost.store.StampClock;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -139,6 +140,12 @@ final class ShardWork implements AutoCloseable {
   }
 
   private ShardReport next(boolean mayPublish) throws Exception {
+    long soonMillis = nowMillis() + StampClock.TOLERATED_MICROS / 1000;
+    if (!shard.history().clock().isPlain()
+        && host.archive().recomputed().hasLaterThan(order, soonMillis)) {
+      return ShardReport.failed(
+          "this period was last recomputed at a time that the nodes' clocks have yet to reach");
+    }
     Optional<Recomputed.Note> whole =
         mayPublish ? host.archive().recomputed().whole(order) : Optional.empty();
     if (whole.isPresent()) {
@@ -152,6 +159,9 @@ final class ShardWork implements AutoCloseable {
   private @Nullable String objection() {
     if (order.throughMillis() - nowMillis() > 2 * KeptPast.MOST_AHEAD_MILLIS) {
       return "some nodes' clocks were ahead when it began; begin another once they are right";
+    }
+    if (shard.history().clock().stepMicros() / 1000 > order.throughMillis()) {
+      return "the nodes' clocks may have stepped since it began; begin another";
     }
     return shard.catalogVersion() < order.catalogVersion()
             && nowMillis() > order.throughMillis() + CATALOG_WAIT_MILLIS

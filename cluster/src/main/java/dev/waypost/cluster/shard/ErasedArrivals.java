@@ -7,7 +7,6 @@ import dev.waypost.model.Position;
 import dev.waypost.model.PositionBatch;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.Erased;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,10 +14,6 @@ import java.util.stream.IntStream;
 public final class ErasedArrivals {
   /// An entry and its rows.
   public record Rows(Entry entry, PositionBatch rows) {}
-
-  /// No tracker's clock is taken to be further ahead. So a position that is dated later shows that
-  /// ours may be behind, and an order that has been dated back keeps its own date for it.
-  private static final long MOST_AHEAD_MILLIS = Duration.ofHours(2).toMillis();
 
   private final Erased erased;
 
@@ -29,7 +24,7 @@ public final class ErasedArrivals {
     this.erased = erased;
     endMillis =
         erased.all().stream()
-            .map(Erased.Logged::given)
+            .map(Erased.Logged::order)
             .filter(order -> order.hasDeviceIn(slots))
             .mapToLong(Erasure::endMillis)
             .reduce(Long.MIN_VALUE, Math::max);
@@ -45,19 +40,18 @@ public final class ErasedArrivals {
     if (endMillis == Long.MIN_VALUE) {
       return all;
     }
-    List<Command> commands =
-        all.entry.commands().stream().map(each -> siftImported(all.entry, each)).toList();
+    List<Command> commands = all.entry.commands().stream().map(this::siftImported).toList();
     return siftLive(all.entry.with(commands), all.rows);
   }
 
-  private Command siftImported(Entry entry, Command command) {
+  private Command siftImported(Command command) {
     if (!(command instanceof Command.Import(byte[] rows))) {
       return command;
     }
     var kept = new ByteWriter(rows.length);
     PositionBatch all = new PositionBatch().decode(rows, 0, rows.length);
     for (int row = 0; row < all.size(); row++) {
-      if (!isErased(entry, all, row)) {
+      if (!isErased(all, row)) {
         all.copyRow(row, kept);
       }
     }
@@ -65,14 +59,14 @@ public final class ErasedArrivals {
   }
 
   private Rows siftLive(Entry entry, PositionBatch rows) {
-    if (IntStream.range(0, rows.size()).noneMatch(row -> isErased(entry, rows, row))) {
+    if (IntStream.range(0, rows.size()).noneMatch(row -> isErased(rows, row))) {
       return new Rows(entry, rows);
     }
     Tick.Portion backlog = entry.backlog();
     int backlogBytes = backlog.rowBytes();
     var kept = new ByteWriter(rows.rowBytes());
     for (int row = 0; row < rows.size(); row++) {
-      if (!isErased(entry, rows, row)) {
+      if (!isErased(rows, row)) {
         rows.copyRow(row, kept);
       } else if (rows.offset(row) >= rows.end() - backlog.rowBytes()) {
         backlogBytes -= rows.length(row);
@@ -83,16 +77,13 @@ public final class ErasedArrivals {
         new PositionBatch().decode(kept.array(), 0, kept.size()));
   }
 
-  private boolean isErased(Entry entry, PositionBatch rows, int row) {
+  private boolean isErased(PositionBatch rows, int row) {
     long time = rows.timeMillis(row);
     long millis = time == Position.ABSENT ? rows.receivedAtMillis(row) : time;
     return millis != Position.ABSENT
         && millis < endMillis
         && erased.of(rows.keys(), rows.offset(row)).stream()
-            .map(
-                millis > entry.wallMicros() / 1000 + MOST_AHEAD_MILLIS
-                    ? Erased.Logged::given
-                    : Erased.Logged::order)
+            .map(Erased.Logged::order)
             .filter(Erasure::takesRows)
             .anyMatch(order -> millis >= order.fromMillis() && millis < order.endMillis());
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// erasure/ID             the order | varint stamp | varint hidden stamp | text last episode announced
 ///                        | optionally: signed judged time | the place up to which visits are announced
-///                        | after that, if a clock was wrong: signed time of the order as given | the clock
+///                        | after that, optionally: the clock
 ///                        | after that, if it goes by rows' entries too: varint 1
 /// erased-visits/ID/...   text episode*, until they have left the files
 /// erased-stays/ID/STAMP  text episode*, of the stays that the entry with that stamp ended
@@ -39,8 +39,6 @@ final class ErasureBook {
   private static final String AHEAD = "erasure-ahead/";
 
   /// How far an erasure has come. See [Erased.Logged].
-  ///
-  /// @param givenMillis the order's own date, which may since have turned out to be ahead
   record Step(
       Erasure order,
       long stamp,
@@ -48,20 +46,10 @@ final class ErasureBook {
       String announced,
       long judgedMillis,
       AlertPlace place,
-      long givenMillis,
       StampClock clock,
       boolean goesByEntries) {
     static Step first(Erasure order, long stamp, StampClock clock, boolean goesByEntries) {
-      return new Step(
-          order,
-          stamp,
-          0,
-          "",
-          Position.ABSENT,
-          AlertPlace.START,
-          order.orderedMillis(),
-          clock,
-          goesByEntries);
+      return new Step(order, stamp, 0, "", Position.ABSENT, AlertPlace.START, clock, goesByEntries);
     }
 
     static @Nullable Step in(Map<String, byte[]> notes, String id) {
@@ -70,34 +58,11 @@ final class ErasureBook {
     }
 
     Step judgedUpTo(long millis) {
-      return new Step(
-          order, stamp, hiddenStamp, announced, millis, place, givenMillis, clock, goesByEntries);
+      return new Step(order, stamp, hiddenStamp, announced, millis, place, clock, goesByEntries);
     }
 
     Step announcedUpTo(String episode, AlertPlace next, long hidden) {
-      return new Step(
-          order, stamp, hidden, episode, judgedMillis, next, givenMillis, clock, goesByEntries);
-    }
-
-    /// An order that is dated ahead would drop positions that are yet to be taken. It was given
-    /// before it was logged, and before any later set-back of the clocks.
-    Step datedBy(StampClock present) {
-      boolean wasAhead =
-          order.takesRows()
-              && givenMillis > (clock.micros(stamp) + StampClock.TOLERATED_MICROS) / 1000
-              && present.setBacks().containsAll(clock.setBacks());
-      long millis = wasAhead ? clock.millis(stamp) : givenMillis;
-      Erasure dated = order.orderedAt(present.correctedMillis(millis, stamp));
-      return new Step(
-          dated,
-          stamp,
-          hiddenStamp,
-          announced,
-          judgedMillis,
-          place,
-          givenMillis,
-          clock,
-          goesByEntries);
+      return new Step(order, stamp, hidden, episode, judgedMillis, next, clock, goesByEntries);
     }
 
     private static Step fromBytes(byte[] note) {
@@ -110,7 +75,6 @@ final class ErasureBook {
           in.text(),
           in.hasMore() ? in.signed() : Position.ABSENT,
           in.hasMore() ? AlertPlace.readFrom(in) : AlertPlace.START,
-          in.hasMore() ? in.signed() : order.orderedMillis(),
           in.hasMore() ? StampClock.readFrom(in) : StampClock.PLAIN,
           in.hasMore() && in.varint() == 1);
     }
@@ -119,13 +83,12 @@ final class ErasureBook {
       var out = new ByteWriter();
       order.writeTo(out);
       out.varint(stamp).varint(hiddenStamp).text(announced);
-      boolean isDated =
-          goesByEntries || givenMillis != order.orderedMillis() || !clock.equals(StampClock.PLAIN);
-      if (isDated || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) {
+      boolean hasClock = goesByEntries || !clock.isPlain();
+      if (hasClock || judgedMillis != Position.ABSENT || !place.equals(AlertPlace.START)) {
         place.writeTo(out.signed(judgedMillis));
       }
-      if (isDated) {
-        clock.writeTo(out.signed(givenMillis));
+      if (hasClock) {
+        clock.writeTo(out);
       }
       if (goesByEntries) {
         out.varint(1);
@@ -155,12 +118,6 @@ final class ErasureBook {
   void put(Step step) {
     notes.put(ERASURES + step.order.id(), step.toBytes());
     changed.add(step.order.id());
-  }
-
-  void redate(StampClock clock) {
-    for (String id : idsUnder(ERASURES)) {
-      put(requireNonNull(get(id)).datedBy(clock));
-    }
   }
 
   void addVisits(String id, String name, Collection<String> episodes) {
@@ -226,7 +183,6 @@ final class ErasureBook {
         ended,
         step.judgedMillis,
         step.clock,
-        step.givenMillis,
         step.goesByEntries);
   }
 

@@ -109,16 +109,7 @@ public final class ErasureNotes {
 
   private Step firstStep(Erasure order, long stamp, Entry entry) {
     boolean goesByEntries = entry.rules().has(Provision.ERASURES_TAKE_ROWS_BY_BOTH_DATES);
-    Step step = Step.first(order, stamp, history.clock(), goesByEntries);
-    return entry.rules().has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM)
-        ? step.datedBy(history.clock())
-        : step;
-  }
-
-  /// To be called when the history has another clock.
-  void redate() {
-    book.redate(history.clock());
-    publishChanges();
+    return Step.first(order, stamp, history.clock(), goesByEntries);
   }
 
   private List<Erasure> ordersOf(byte[] key) {

@@ -298,7 +298,6 @@ public final class ShardState {
       history.cut();
       history.setClock(clock);
       clock.noteIn(notes);
-      erasures.redate();
     }
   }
 

@@ -59,9 +59,7 @@ public record DroppedPeriods(ShardHistory history, NavigableMap<String, byte[]> 
   /// Earlier releases dropped history with no note, and all that is known is when it had arrived.
   private long unnotedMillis(Kind kind) {
     long stamp = history.expiring().droppedThroughStamp(kind);
-    return stamp > Math.max(0, valueOf(notes, stampKey(kind)))
-        ? history.clock().millis(stamp)
-        : ALWAYS;
+    return stamp > Math.max(0, valueOf(notes, stampKey(kind))) ? stamp / 1000 : ALWAYS;
   }
 
   private static void raise(Map<String, byte[]> notes, String key, long value, List<Note> changed) {

@@ -150,16 +150,14 @@ public final class Expiry {
   }
 
   /// An idle shard learns from an entry that the clocks have been set back. It then logs one now
-  /// and then, so that no pause passes for the leap that undoes a set-back.
+  /// and then, so that no pause passes for a step of the clocks.
   private void followClock(Shard shard) {
     ShardHistory history = shard.history();
     long sinceMicros = System.currentTimeMillis() * 1000 - history.lastMicros();
     boolean isSetBack =
         sinceMicros < -StampClock.TOLERATED_MICROS
             && Level.rules(control.view()).has(Provision.WRONG_CLOCKS_LEAVE_NO_HARM);
-    if (isSetBack
-        || (sinceMicros > StampClock.TOLERATED_MICROS
-            && history.clock().isAhead(history.lastStamp()))) {
+    if (isSetBack || (sinceMicros > StampClock.TOLERATED_MICROS && !history.clock().isPlain())) {
       var _ = shard.tick();
     }
   }
@@ -212,22 +210,18 @@ public final class Expiry {
             : overflows
                 .of(shard, policy.maxBytes())
                 .endingBy(clock.stampAt(nowMicros - NEWEST_MICROS));
-
     DoubtfulStamps doubts = DoubtfulStamps.in(shard.notes());
-    StampClock aging = sureTime.agingClock(history);
+    long positions =
+        Math.max(
+            doubts.surelyBy(bySize.positionsThroughStamp()),
+            expiredBy(history, doubts, nowMicros, policy.positionsS()));
+    long alerts =
+        Math.max(
+            doubts.surelyBy(bySize.alertsThroughStamp()),
+            expiredBy(history, doubts, nowMicros, policy.alertsS()));
     return new Retention(
-        through(
-            history,
-            POSITIONS,
-            Math.max(
-                doubts.surelyBy(bySize.positionsThroughStamp()),
-                aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.positionsS()))))),
-        through(
-            history,
-            ALERTS,
-            Math.max(
-                doubts.surelyBy(bySize.alertsThroughStamp()),
-                aging.stampAt(doubts.surelyBy(expiredBy(nowMicros, policy.alertsS()))))),
+        through(history, POSITIONS, positions),
+        through(history, ALERTS, alerts),
         clock.stampAt(cutBefore(policy, startMicros(nowMicros), nowMicros)),
         Map.of());
   }
@@ -237,10 +231,15 @@ public final class Expiry {
     return nowMicros - (System.nanoTime() - startNanos) / 1000;
   }
 
-  private long expiredBy(long nowMicros, @Nullable Long ageS) {
-    return ageS != null && steadiness.vouchesFor(Duration.ofSeconds(ageS), ClockReading.ofOwn())
-        ? ago(sureTime.surely(nowMicros), ageS, 1)
-        : 0;
+  private long expiredBy(
+      ShardHistory history, DoubtfulStamps doubts, long nowMicros, @Nullable Long ageS) {
+    if (ageS == null || !steadiness.vouchesFor(Duration.ofSeconds(ageS), ClockReading.ofOwn())) {
+      return 0;
+    }
+    long micros = doubts.surelyBy(ago(sureTime.surely(nowMicros), ageS, 1));
+    // Read first, since a clock knows nothing of the entries that follow the next step.
+    long lastStamp = history.lastStamp();
+    return history.clock().agedBefore(micros, TimeUnit.SECONDS.toMicros(ageS), lastStamp);
   }
 
   /// Segments that began before this time are to be finished. A node that has just started leaves

@@ -5,8 +5,6 @@ import dev.waypost.cluster.control.Control;
 import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.doubt.Doubts;
-import dev.waypost.store.ShardHistory;
-import dev.waypost.store.StampClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -65,13 +63,6 @@ public final class SureTime implements Doubts.Source {
   /// The earlier of a log's time and the sure time.
   public long surely(long nowMicros) {
     return Math.min(nowMicros, read().sureMillis * 1000);
-  }
-
-  /// The clock by which a shard's history ages. While the nodes' clocks are not believed, they may
-  /// have been set back by mistake, which must make nothing older.
-  public StampClock agingClock(ShardHistory history) {
-    Reading now = read();
-    return now.sureMillis == now.clockMillis ? history.clock() : StampClock.PLAIN;
   }
 
   private synchronized Reading read() {

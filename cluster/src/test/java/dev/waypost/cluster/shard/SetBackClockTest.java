@@ -16,10 +16,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A shard whose owners' clocks are ten hours out, and are then put right.
 class SetBackClockTest {
@@ -62,6 +65,7 @@ class SetBackClockTest {
   }
 
   @Test
+  @KnownBug("erasure-by-a-fast-clock")
   void anErasureThatWasOrderedAheadTakesNothingOnceTheClocksAreRight() throws IOException {
     long erasedMillis = shard.nowMillis;
     leap(ERROR);
@@ -78,8 +82,9 @@ class SetBackClockTest {
   }
 
   @Test
+  @KnownBug("erasure-by-a-fast-clock")
   void norDoesOneThatReachesTheShardOnlyThen() throws IOException {
-    shard.erase(order().orderedAt(shard.nowMillis + ERROR));
+    shard.erase(order("1", shard.nowMillis + ERROR));
 
     send(shard.nowMillis + 1000);
 
@@ -126,14 +131,45 @@ class SetBackClockTest {
     assertThat(receivedMillis()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noSequenceOfWrongClocksNarrowsAnErasure(int seed) throws IOException {
+    var random = new Random(seed);
+    long[] errors = {-200 * ERROR, -ERROR, -60_000, -20_000, 0, 60_000, ERROR};
+    long error = 0;
+    for (int run = 0; run < 8; run++) {
+      send(Position.ABSENT);
+      send(shard.nowMillis + random.nextLong(-ERROR, ERROR));
+      Erasure order = order("order-" + run, shard.nowMillis);
+      shard.erase(order);
+      for (int step = 0; step < 3; step++) {
+        long next = errors[random.nextInt(errors.length)];
+        leap(next - error);
+        error = next;
+        shard.log(List.of(), IntStream.empty());
+        if (random.nextBoolean()) {
+          shard.reopen();
+        }
+        send(order.orderedMillis() - 1);
+
+        assertThat(receivedMillis()).isEmpty();
+        assertThat(shard.alerts()).isEmpty();
+        assertThat(shard.logged(order).order()).isEqualTo(order);
+      }
+    }
+  }
+
   private void leap(long millis) throws IOException {
     shard.nowMillis += millis;
     shard.log(List.of(), IntStream.empty());
   }
 
   private Erasure order() {
-    return new Erasure(
-        "1", VanShard.OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, shard.nowMillis);
+    return order("1", shard.nowMillis);
+  }
+
+  private static Erasure order(String id, long millis) {
+    return new Erasure(id, VanShard.OPERATOR, "van", Long.MIN_VALUE, Long.MAX_VALUE, millis);
   }
 
   private void send(long timeMillis) throws IOException {
