@@ -179,6 +179,56 @@ class SoundOrderTest {
     assertAsInOrder(all);
   }
 
+  /// The floor is the oldest number that is yet to be sent. The counter wraps, or restarts.
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aFloorEndsNoWaitForAnotherCount(boolean wraps, boolean newestFirst) {
+    List<Position> all = new ArrayList<>();
+    for (Position row : shuttle(true, 120, n -> n)) {
+      long n = row.seq() - 1;
+      long seq = wraps ? (65_512 + n) % 65_536 : n < 25 ? n + 1 : n - 24;
+      all.add(Trip.with(row, seq, row.timeMillis()));
+    }
+    List<Position> backlog = all.subList(12, 50);
+    long oldest = backlog.getFirst().seq();
+    Trip trip = road.trip.live(all.subList(0, 12));
+    trip.live(all.subList(50, 53).stream().map(row -> row.withFloor(wraps ? oldest : 1)).toList());
+    for (Position row : newestFirst ? backlog.reversed() : backlog) {
+      long floor =
+          !newestFirst
+              ? row.seq()
+              : wraps || row.timeMillis() < all.get(25).timeMillis() ? oldest : 1;
+      trip.pass(Duration.ofMillis(20)).send(row.withFloor(floor));
+    }
+    trip.live(all.subList(53, 120));
+    assertAsInOrder(all);
+  }
+
+  /// Events have a time and no number. One comes alone, and others amid an outage's backlog.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 14, 50})
+  void aRowWithNoSeqAmongNumberedOnesIsJudged(int oneIn) {
+    List<Position> plain = shuttle(true, 200, n -> 5 * n);
+    List<Position> all = new ArrayList<>();
+    for (int n = 0, seq = 1; n < plain.size(); n++) {
+      boolean isEvent = n > 8 && n % oneIn == 0;
+      all.add(Trip.with(plain.get(n), isEvent ? ABSENT : seq++, plain.get(n).timeMillis()));
+    }
+    Trip trip = road.trip.live(all.subList(0, 90)).live(all.subList(121, 123));
+    trip.send(all.subList(90, 121)).live(all.subList(123, 200));
+
+    Road twin = new Road();
+    twin.zones(3, 500);
+    assertThat(crossings(trip)).isEqualTo(crossings(twin.trip.strict().live(plain)));
+    assertThat(trip.count(Counter.LATE) + trip.count(Counter.WILD)).isZero();
+  }
+
+  private static List<String> crossings(Trip trip) {
+    return trip.seconds(4).alerts().stream()
+        .map(alert -> alert.type() + alert.zone() + alert.timeMillis())
+        .toList();
+  }
+
   /// To and fro through three zones.
   private List<Position> shuttle(boolean counted, int count, IntToDoubleFunction secondOf) {
     road.zones(3, 500);

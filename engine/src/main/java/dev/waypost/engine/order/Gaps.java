@@ -50,7 +50,10 @@ final class Gaps {
       Device device, Ledger ledger, List<Run> line, Intake.Taken taken, Sent sent, Costs costs) {
     Run run = taken.run();
     int index = run == null ? -1 : line.indexOf(run);
-    if (run == null && !line.isEmpty()) {
+    if (run == null
+        && !line.isEmpty()
+        && sent.floor != Position.ABSENT
+        && Floors.reachesFromFront(device, ledger, line.getFirst())) {
       line.getFirst().floor = Math.max(line.getFirst().floor, sent.floor);
     }
     if (run != null && taken.isNew() && run.isBlind() && (index < 0 || !ledger.held.areFew())) {

@@ -135,12 +135,12 @@ record Latecomers(World world, Past past) {
 
   private List<Run> unproven(Device device, Ledger ledger, List<Run> line) {
     Run front = ledger.front();
-    if (front == null || !world.hasTrueClock || line.getFirst().lastSeq > front.lastSeq) {
+    if (front == null || !world.hasTrueClock || SoundPast.precedes(front, line.getFirst())) {
       return List.of();
     }
     Costs costs = past.costs(device, ledger);
     SoundPast sound = SoundPast.of(ledger, costs.rhythm());
-    if (sound == null || !sound.hasRoomFor(line.getFirst())) {
+    if (sound == null || !sound.mayHold(line.getFirst())) {
       return List.of();
     }
     List<Run> behind = line.stream().filter(run -> !SoundPast.precedes(front, run)).toList();

@@ -13,7 +13,6 @@ import dev.waypost.engine.sequence.Runs;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.tick.Limits;
-import dev.waypost.model.Position;
 import dev.waypost.model.Provision;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -87,7 +86,8 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   /// When the wait before a device's first position ends.
   long firstDeadline() {
     Run next = line.getFirst();
-    if (isBelowFloor() || (!next.byTime && next.firstSeq <= 1 && !next.isBlind())) {
+    if (Floors.endWait(device, ledger, line)
+        || (!next.byTime && next.firstSeq <= 1 && !next.isBlind())) {
       return Limits.LONG_AGO;
     }
     long start = start(next.gap);
@@ -98,7 +98,7 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   /// When the wait for what is missing after the front ends.
   long deadline(Run front, Link link) {
     Run next = line.getFirst();
-    if (isBelowFloor()) {
+    if (Floors.endWait(device, ledger, line)) {
       return Limits.LONG_AGO;
     }
     long start = start(next.gap);
@@ -221,17 +221,5 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
     return gap.kind() != Gap.Kind.SMALL || gap.behindBacklog()
         ? Math.max(gap.openedAt(), device.operator().clock.backlogRefusedAt)
         : device.waitStart(gap.openedAt());
-  }
-
-  /// Whether the sender has said that nothing more will come before the run.
-  private boolean isBelowFloor() {
-    Run next = line.getFirst();
-    for (Run run : line) {
-      if (run.floor != Position.ABSENT
-          && (run.floor >= next.firstSeq || run.firstSeq < next.firstSeq)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -18,7 +18,7 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
   }
 
   private boolean contradicts(Run run) {
-    return run.contradicts || !sound.hasRoomFor(run);
+    return run.contradicts || !sound.mayHold(run);
   }
 
   /// Whether they keep coming as they are taken, one by one or in batches.

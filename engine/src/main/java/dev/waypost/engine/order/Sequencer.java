@@ -222,6 +222,10 @@ public final class Sequencer {
 
   private void take(
       Device device, Ledger ledger, Fix fix, long hash, @Nullable Verdict verdict, long now) {
+    Floors.dropIfOfOtherCount(device, ledger, fix);
+    if (verdict == null) {
+      Unnumbered.note(world, device, ledger, fix);
+    }
     Gaps.Sent sent = Gaps.Sent.with(fix);
     long epoch = fix.epoch;
     long turns = ledger.turns;

@@ -10,22 +10,23 @@ import dev.waypost.engine.state.Device;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The latest judged runs of a device, for as long as its numbers and times have risen together. A
 /// fault needs a contradiction, so those alone say where another position belongs among them.
 /// Neither its place, nor its lateness, nor the usual interval has a say.
 ///
-/// @param isWhole whether they are all that was judged
+/// @param judged all that was judged, of which `runs` are the last
 /// @param sinceMillis no earlier count or clock has had a later time
-record SoundPast(List<Run> runs, boolean isWhole, long sinceMillis) {
+record SoundPast(List<Run> judged, List<Run> runs, long sinceMillis) {
   /// Or null, if the device has lately had a fault.
   static @Nullable SoundPast of(Ledger ledger, Rhythm rhythm) {
     List<Run> judged = ledger.judged;
     if (judged.isEmpty()
         || judged.getLast().isBlind()
         || ledger.wary > 0
-        || ledger.ignoresCounter
+        || (ledger.ignoresCounter && !ledger.isMixed)
         || !rhythm.rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION)) {
       return null;
     }
@@ -39,7 +40,7 @@ record SoundPast(List<Run> runs, boolean isWhole, long sinceMillis) {
     for (Run earlier : judged.subList(0, first)) {
       sinceMillis = Math.max(sinceMillis, earlier.toMillis);
     }
-    return new SoundPast(judged.subList(first, judged.size()), first == 0, sinceMillis);
+    return new SoundPast(judged, judged.subList(first, judged.size()), sinceMillis);
   }
 
   /// By all that both have: their number, their time, or both.
@@ -80,6 +81,21 @@ record SoundPast(List<Run> runs, boolean isWhole, long sinceMillis) {
     return of(ledger, costs.rhythm()) != null;
   }
 
+  boolean isWhole() {
+    return runs.size() == judged.size();
+  }
+
+  /// As [#hasRoomFor] or, where only some positions have a `seq`, by times alone.
+  boolean mayHold(Run run) {
+    return hasRoomFor(run)
+        || (run.isTimed()
+            && run.toMillis < front().toMillis
+            && run.fromMillis > judged.getFirst().fromMillis - Limits.LATE_BACKLOG_MILLIS
+            && judged.stream().anyMatch(each -> each.byTime != run.byTime)
+            && IntStream.range(1, judged.size())
+                .allMatch(i -> judged.get(i - 1).toMillis < judged.get(i).fromMillis));
+  }
+
   Run front() {
     return runs.getLast();
   }
@@ -113,8 +129,8 @@ record SoundPast(List<Run> runs, boolean isWhole, long sinceMillis) {
       return false;
     }
     return run.timeless
-        ? isWhole
-        : run.fromMillis > sinceMillis - (isWhole ? Limits.LATE_BACKLOG_MILLIS : 0);
+        ? isWhole()
+        : run.fromMillis > sinceMillis - (isWhole() ? Limits.LATE_BACKLOG_MILLIS : 0);
   }
 
   /// Whether a run lies behind the front, and contradicts none of their ends.

@@ -81,6 +81,9 @@ public final class Ledger {
   /// The counter is no use, so the time stands in for it.
   public boolean ignoresCounter;
 
+  /// That is only because some positions have no `seq`.
+  public boolean isMixed;
+
   /// Meanwhile, its last value.
   public long ignoredSeq;
 
@@ -289,7 +292,7 @@ public final class Ledger {
         .varint(untangledTurns)
         .signed(filledAt - Limits.LONG_AGO)
         .signed(fillMillis)
-        .u8((mayBeLate ? 1 : 0) | (setOff ? 2 : 0))
+        .u8((mayBeLate ? 1 : 0) | (setOff ? 2 : 0) | (isMixed ? 4 : 0))
         .bool(ofRetired);
     out.bytes.u8(unruly << AWAITED_BITS | awaited.ordinal()).signed(awaitedSeq);
     out.bytes
@@ -334,6 +337,7 @@ public final class Ledger {
     int flags = bytes.u8();
     ledger.mayBeLate = (flags & 1) != 0;
     ledger.setOff = (flags & 2) != 0;
+    ledger.isMixed = (flags & 4) != 0;
     ledger.ofRetired = bytes.bool();
     int waits = bytes.u8();
     ledger.awaited = Awaited.values()[waits % (1 << AWAITED_BITS)];

@@ -184,6 +184,13 @@ public final class Habits {
     return millis == 0 ? afterMillis : Math.max(afterMillis, millis);
   }
 
+  /// For a device whose counter is about to be ignored, so that its outages keep their wait.
+  public static void keepExpectingBacklog(Device device) {
+    if (expectsBacklog(device)) {
+      Trait.FILLS.set(device, 1);
+    }
+  }
+
   public static void expectNoBacklog(Device device) {
     Trait.UNFILLED.set(device, HABITUALLY_UNFILLED);
   }
