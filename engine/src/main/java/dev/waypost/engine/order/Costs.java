@@ -207,7 +207,15 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
   }
 
   boolean leavesOurTime(Run run) {
-    return front != null && !isInOurFuture(front) && isInOurFuture(run);
+    return front != null && !isInOurFuture(front) && isInOurFuture(run) && !wasInOurFuture(front);
+  }
+
+  /// Whether a run was timed in our future when it came, though we have caught up with it since.
+  private boolean wasInOurFuture(Run run) {
+    return run.isTimed()
+        && run.pace != Pace.UNKNOWN
+        && Pace.lagMillis(run.pace, wallMillis - run.toMillis) < -TIME_ZONE_MILLIS
+        && rhythm.rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
   }
 
   private boolean showsOurTime(Run run) {
@@ -459,8 +467,8 @@ record Costs(Rhythm rhythm, @Nullable Run front, boolean hasArrivals, long wallM
     boolean beyond =
         before != null
             && front != null
-            && !run.byTime
-            && !front.byTime
+            && run.byTime == front.byTime
+            && (!run.byTime || rhythm.rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION))
             && rhythm.link(front, run).kind() == Link.Kind.COUNTS_ON
             && goesOn(front, run)
             && rhythm.link(after, run).isPlain()

@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
@@ -95,7 +96,7 @@ record Latecomers(World world, Past past) {
   }
 
   /// The runs that are ahead of a [SoundPast], if the others show no [Relapse]. Otherwise all.
-  static List<Run> without(Ledger ledger, List<Run> runs, Costs costs) {
+  static List<Run> without(Device device, Ledger ledger, List<Run> runs, Costs costs) {
     SoundPast sound = SoundPast.of(ledger, costs.rhythm());
     if (sound == null || !sound.front().byTime || !costs.hasArrivals()) {
       return runs;
@@ -104,47 +105,40 @@ record Latecomers(World world, Past past) {
         runs.stream().filter(run -> !SoundPast.precedes(sound.front(), run)).toList();
     return behind.isEmpty()
             || behind.size() == runs.size()
-            || new Relapse(sound, behind, runs, costs).isShown()
+            || new Relapse(sound, behind, runs, device.activeOutages(), costs).isShown()
         ? runs
         : runs.stream().filter(run -> !behind.contains(run)).toList();
   }
 
-  /// Until when the first runs of a line are given time to prove that they are the present.
+  /// Until when the first runs of a line are given time to show what they are.
   long deadline(Device device, Ledger ledger, List<Run> line) {
-    List<Run> unproven = unproven(device, ledger, line);
-    if (unproven.isEmpty() || unproven.size() < line.size()) {
-      return Limits.LONG_AGO;
-    }
-    // The next batch by a new clock takes as long as this one did.
-    Rhythm rhythm = past.costs(device, ledger).rhythm();
-    long positions = unproven.stream().mapToLong(run -> run.size).sum();
-    long cameAt = unproven.stream().mapToLong(run -> run.arrivedAt).max().orElseThrow();
-    return cameAt
-        + Math.min(positions * rhythm.intervalMillis() + rhythm.reachMillis(), Limits.HOUR);
+    Relapse relapse = relapseOf(device, ledger, line);
+    return relapse == null || relapse.behind().size() < line.size() ? Limits.LONG_AGO : relapse.deadline();
   }
 
-  /// Takes those runs if they have not, and returns whether it did.
+  /// Takes those runs unless they are the present, and returns whether it did.
   boolean takeUnproven(Device device, Ledger ledger, List<Run> line) {
-    List<Run> unproven = unproven(device, ledger, line);
-    for (Run run : unproven) {
-      Rhythm rhythm = past.costs(device, ledger).rhythm();
-      takeOneByOne(device, ledger, requireNonNull(SoundPast.of(ledger, rhythm)), run);
+    Relapse relapse = relapseOf(device, ledger, line);
+    if (relapse == null || relapse.isShown()) {
+      return false;
     }
-    return !unproven.isEmpty();
+    relapse.behind().forEach(run -> takeOneByOne(device, ledger, relapse.sound(), run));
+    return true;
   }
 
-  private List<Run> unproven(Device device, Ledger ledger, List<Run> line) {
+  /// Or null, unless a line begins with a run that fits behind a [SoundPast].
+  private @Nullable Relapse relapseOf(Device device, Ledger ledger, List<Run> line) {
     Run front = ledger.front();
     if (front == null || !world.hasTrueClock || SoundPast.precedes(front, line.getFirst())) {
-      return List.of();
+      return null;
     }
     Costs costs = past.costs(device, ledger);
     SoundPast sound = SoundPast.of(ledger, costs.rhythm());
     if (sound == null || !sound.mayHold(line.getFirst())) {
-      return List.of();
+      return null;
     }
     List<Run> behind = line.stream().filter(run -> !SoundPast.precedes(front, run)).toList();
-    return new Relapse(sound, behind, line, costs).isShown() ? List.of() : behind;
+    return new Relapse(sound, behind, line, device.activeOutages(), costs);
   }
 
   /// A run may have been chained across positions that were judged.

@@ -243,7 +243,7 @@ final class Past {
       List<Run> onward =
           trusting
               ? Strays.withoutThePast(
-                  ledger.front(), Latecomers.without(ledger, others, costs), costs)
+                  ledger.front(), Latecomers.without(device, ledger, others, costs), costs)
               : List.of();
       if (!onward.isEmpty()
           && (StatedOrder.holds(ledger, onward, costs)
@@ -686,7 +686,7 @@ final class Past {
     return instead ? run.arrivedAt + Limits.HOUR : Limits.LONG_AGO;
   }
 
-  private static int serialOf(Slot hole) {
+  static int serialOf(Slot hole) {
     return LateVisits.serialOf(hole.before, requireNonNull(hole.after));
   }
 

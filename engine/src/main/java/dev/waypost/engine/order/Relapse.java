@@ -1,5 +1,6 @@
 package dev.waypost.engine.order;
 
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.order.Placement.Slot;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
@@ -12,13 +13,43 @@ import java.util.function.ToLongFunction;
 ///
 /// @param behind those runs, in the order in which they would be judged
 /// @param line the same, with any that would follow them
-record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
+/// @param outages those whose backlog has begun to come
+record Relapse(SoundPast sound, List<Run> behind, List<Run> line, List<Outage> outages, Costs costs) {
   boolean isShown() {
-    return behind.stream().anyMatch(this::contradicts) || comeLive() || takeUpFromFront();
+    return isProven() || takeUpFromFront();
+  }
+
+  /// When no more is to be expected that would show it, or show that they begin a late backlog. The
+  /// next batch by a new clock takes as long as this one did.
+  long deadline() {
+    if (isProven() || (takeUpFromFront() && fillSilence())) {
+      return Limits.LONG_AGO;
+    }
+    long batchMillis = positions() * costs.rhythm().intervalMillis() + costs.rhythm().reachMillis();
+    return most(run -> run.arrivedAt)
+        + (isShown() ? Limits.OUTAGE_WAIT_MILLIS : Math.min(batchMillis, Limits.HOUR));
+  }
+
+  private boolean isProven() {
+    return behind.stream().anyMatch(this::contradicts) || (comeLive() && !goOnWithBacklog());
+  }
+
+  /// Whether they lie in a hole whose backlog was coming just before. That may have any pace.
+  private boolean goOnWithBacklog() {
+    long sinceAt = least(run -> run.firstArrivedAt) - Limits.OUTAGE_WAIT_MILLIS;
+    return behind.stream()
+        .map(sound::holeOf)
+        .allMatch(
+            hole ->
+                hole != null
+                    && outages.stream()
+                        .anyMatch(
+                            outage ->
+                                outage.serial == Past.serialOf(hole) && outage.lastUnreadAt >= sinceAt));
   }
 
   private boolean contradicts(Run run) {
-    return run.contradicts || !sound.mayHold(run);
+    return run.contradicts || sticks(run) || !sound.mayHold(run);
   }
 
   /// Whether they keep coming as they are taken, one by one or in batches.
@@ -27,9 +58,9 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
     long comingMillis = most(run -> run.arrivedAt) - least(run -> run.firstArrivedAt);
     if (first.timeless) {
       return costs.cameInTurn(sound.front(), first)
-          || (beginsCount() && !followsJudged(first) && 2 * comingMillis > spanMillis());
+          || (beginsCount() && !followsJudged(first) && spanMillis() > 0 && 2 * comingMillis > spanMillis());
     }
-    return behind.stream().anyMatch(run -> Pace.isLive(run.pace) || sticks(run) || isSetRight(run))
+    return behind.stream().anyMatch(run -> Pace.isLive(run.pace) || isSetRight(run))
         || (3 * comingMillis >= spanMillis()
             && behind.stream()
                 .anyMatch(run -> Pace.arrivals(run.pace) > 1 || isKeptUp(run, behind)))
@@ -46,7 +77,7 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
   }
 
   private static boolean sticks(Run run) {
-    return run.size > 1 && run.fromMillis == run.toMillis;
+    return run.size > 1 && run.isTimed() && run.fromMillis == run.toMillis;
   }
 
   private boolean isSetRight(Run run) {
@@ -65,6 +96,7 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
     boolean comesBack = costs.isInOurFuture(front) && !costs.isInOurFuture(first);
     return beginsCount()
         && areOneStretch()
+        && !goOnWithBacklog()
         && SoundPast.rise(behind)
         && ((drivesOn && fillSilence()) || ((drivesOn || comesBack) && areLongBeforeAll()));
   }
@@ -84,7 +116,7 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, Costs costs) {
 
   private boolean fillSilence() {
     long silenceMillis = most(run -> run.arrivedAt) - sound.front().arrivedAt;
-    return Math.abs(silenceMillis - spanMillis())
+    return positions() >= Limits.RESET_POSITIONS && Math.abs(silenceMillis - spanMillis())
         <= 2 * spanMillis() / positions() + Limits.SMALL_GAP_WAIT_MILLIS;
   }
 

@@ -67,6 +67,9 @@ final class Stragglers {
     if (hole != null && fillsAtOwnBeat(hole, run, costs)) {
       return hole;
     }
+    if (hole == null && isJustBeforeFirst(ledger, run, costs) && isLeftBehind(ledger, run, costs)) {
+      return new Slot(null, ledger.judged.getFirst());
+    }
     if (!wasStored(run, costs)) {
       return hole != null
               && (isLeftBehind(ledger, run, costs) || (alone && fillsOutOfTurn(hole, run, costs)))
@@ -86,6 +89,17 @@ final class Stragglers {
             && !Times.isWild(first.fromMillis, run.toMillis)
             && ledger.judged.stream().allMatch(judged -> judged.fromMillis > run.toMillis);
     return hole == null && earliest ? new Slot(null, first) : hole;
+  }
+
+  /// Whether a run with times has the last numbers before a [SoundPast], at whatever interval.
+  private static boolean isJustBeforeFirst(Ledger ledger, Run run, Costs costs) {
+    SoundPast sound = run.byTime || !run.isTimed() ? null : SoundPast.of(ledger, costs.rhythm());
+    Slot hole = sound == null ? null : sound.holeOf(run);
+    return hole != null
+        && hole.before == null
+        && costs.rhythm().isNext(run, ledger.judged.getFirst())
+        && ledger.nearest().stream()
+            .allMatch(other -> other == run || SoundPast.precedes(ledger.judged.getLast(), other));
   }
 
   /// The remembered hole with both sides of which a run's counter and clock keep step. Left among

@@ -221,7 +221,7 @@ public final class Comparison {
   /// Whether a position that was to need a contradiction has none.
   private boolean hasRoomFor(Sighting one) {
     Step step = stepAt(others, one);
-    return lookUp.needsContradiction() && step != null && !contradicts(step, one);
+    return lookUp.needsContradiction() && (step == null || !contradicts(step, one));
   }
 
   /// Whether a device with a sound clock cannot have taken a position within a step. It can turn
