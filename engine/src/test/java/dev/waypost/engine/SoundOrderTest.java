@@ -7,6 +7,7 @@ import dev.waypost.engine.tick.Counter;
 import dev.waypost.geo.zone.ZoneRules;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -221,6 +222,27 @@ class SoundOrderTest {
     twin.zones(3, 500);
     assertThat(crossings(trip)).isEqualTo(crossings(twin.trip.strict().live(plain)));
     assertThat(trip.count(Counter.LATE) + trip.count(Counter.WILD)).isZero();
+  }
+
+  @Test
+  @KnownBug("rows-with-no-seq-among-numbered-ones")
+  void alsoIfTheNextNumberOvertakesIt() {
+    road.zone("yard", -100, 100, ZoneRules.DEFAULT).trip.strict();
+    for (int n = 0; n < 20; n++) {
+      long seq = n == 10 ? ABSENT : n < 10 ? n + 1 : n;
+      road.arrives(n == 10 ? 30 * 11 + 1.5 : 30 * n, road.at(seq, 30 * n, n == 10 ? 0 : 300));
+    }
+    assertThat(road.visited()).containsExactly("yard");
+  }
+
+  @Test
+  @KnownBug("a-backlog-at-its-own-pace-passes-for-live")
+  void withNoSeqABacklogThatComesAtItsOwnPaceBeginsNoEpoch() {
+    road.zone("yard", -100, 100, ZoneRules.DEFAULT);
+    for (int n = 0; n < 100; n++) {
+      road.arrives(n < 30 || n > 60 ? 10 * n : 15_000 + 10 * n, road.at(ABSENT, 10 * n, 30 * (99 - n)));
+    }
+    assertStaysIn("yard");
   }
 
   private static List<String> crossings(Trip trip) {

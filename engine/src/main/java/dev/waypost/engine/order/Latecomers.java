@@ -1,6 +1,5 @@
 package dev.waypost.engine.order;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.waypost.engine.order.Placement.Slot;
@@ -14,6 +13,7 @@ import dev.waypost.engine.state.World;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Provision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Takes what lies behind a [SoundPast] as late or as copies, each position where its own number
 /// and time put it. However likely a search finds it that they are the present, they begin no epoch
@@ -113,7 +113,9 @@ record Latecomers(World world, Past past) {
   /// Until when the first runs of a line are given time to show what they are.
   long deadline(Device device, Ledger ledger, List<Run> line) {
     Relapse relapse = relapseOf(device, ledger, line);
-    return relapse == null || relapse.behind().size() < line.size() ? Limits.LONG_AGO : relapse.deadline();
+    return relapse == null || relapse.behind().size() < line.size()
+        ? Limits.LONG_AGO
+        : relapse.deadline();
   }
 
   /// Takes those runs unless they are the present, and returns whether it did.

@@ -1,7 +1,7 @@
 package dev.waypost.engine.order;
 
-import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.order.Placement.Slot;
+import dev.waypost.engine.sequence.Outage;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Run;
 import dev.waypost.engine.tick.Limits;
@@ -14,7 +14,8 @@ import java.util.function.ToLongFunction;
 /// @param behind those runs, in the order in which they would be judged
 /// @param line the same, with any that would follow them
 /// @param outages those whose backlog has begun to come
-record Relapse(SoundPast sound, List<Run> behind, List<Run> line, List<Outage> outages, Costs costs) {
+record Relapse(
+    SoundPast sound, List<Run> behind, List<Run> line, List<Outage> outages, Costs costs) {
   boolean isShown() {
     return isProven() || takeUpFromFront();
   }
@@ -45,7 +46,8 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, List<Outage> o
                     && outages.stream()
                         .anyMatch(
                             outage ->
-                                outage.serial == Past.serialOf(hole) && outage.lastUnreadAt >= sinceAt));
+                                outage.serial == Past.serialOf(hole)
+                                    && outage.lastUnreadAt >= sinceAt));
   }
 
   private boolean contradicts(Run run) {
@@ -58,7 +60,10 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, List<Outage> o
     long comingMillis = most(run -> run.arrivedAt) - least(run -> run.firstArrivedAt);
     if (first.timeless) {
       return costs.cameInTurn(sound.front(), first)
-          || (beginsCount() && !followsJudged(first) && spanMillis() > 0 && 2 * comingMillis > spanMillis());
+          || (beginsCount()
+              && !followsJudged(first)
+              && spanMillis() > 0
+              && 2 * comingMillis > spanMillis());
     }
     return behind.stream().anyMatch(run -> Pace.isLive(run.pace) || isSetRight(run))
         || (3 * comingMillis >= spanMillis()
@@ -116,8 +121,9 @@ record Relapse(SoundPast sound, List<Run> behind, List<Run> line, List<Outage> o
 
   private boolean fillSilence() {
     long silenceMillis = most(run -> run.arrivedAt) - sound.front().arrivedAt;
-    return positions() >= Limits.RESET_POSITIONS && Math.abs(silenceMillis - spanMillis())
-        <= 2 * spanMillis() / positions() + Limits.SMALL_GAP_WAIT_MILLIS;
+    return positions() >= Limits.RESET_POSITIONS
+        && Math.abs(silenceMillis - spanMillis())
+            <= 2 * spanMillis() / positions() + Limits.SMALL_GAP_WAIT_MILLIS;
   }
 
   /// A backlog from before a device was first heard leads up to that.

@@ -75,7 +75,7 @@ final class SteadyUpload {
       return false;
     }
     if (growing.rows != null) {
-      hold(device, own, growing, fix);
+      hold(device, device.ledger(), growing, fix); // Asking for it has it counted again.
     } else if (!front.takeNext(device, own, fix)) {
       return false;
     }
