@@ -240,7 +240,8 @@ class SoundOrderTest {
   void withNoSeqABacklogThatComesAtItsOwnPaceBeginsNoEpoch() {
     road.zone("yard", -100, 100, ZoneRules.DEFAULT);
     for (int n = 0; n < 100; n++) {
-      road.arrives(n < 30 || n > 60 ? 10 * n : 15_000 + 10 * n, road.at(ABSENT, 10 * n, 30 * (99 - n)));
+      double meters = n < 30 ? 1_000 + 30 * n : n > 60 ? 0 : 30 * (60 - n);
+      road.arrives(n < 30 ? 15_000 + 10 * n : 10 * n, road.at(ABSENT, 10 * n, meters));
     }
     assertStaysIn("yard");
   }
