@@ -25,3 +25,6 @@ No test of a faulty clock fails with that. Of 30,000 trips that had not been use
 ## What is left
 
 [A backlog with only a number or only a time](bugs/a-backlog-at-its-own-pace-passes-for-live.md) can still pass for live.
+
+The whole gate then failed 17 of 9,000 new trips, from seed 700,001, and no check of timely alerts. Four of those had both `seq` and times, and two of the four got a false epoch (701845, 708785), for a cause that has not been traced.
+[A long outage on a real node](bugs/the-257th-held-position.md) still goes wrong for some devices.
