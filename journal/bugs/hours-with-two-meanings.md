@@ -13,4 +13,6 @@ Two lines may overlap on a day only if both readings agree and neither line is u
 
 **What is stored** must open whole, and the stored form keeps the lines as they were typed. So the check applies only to hours that are being saved, and not to stored ones or to an export of history. A plain export is checked when it is imported again, since people edit those.
 
-**Test.** `OpeningHoursTest`. Fourteen of its cases fail without the fix.
+**A second `closed`** in a GeoJSON object replaced the first, as a tester of the fix found: duplicates were looked for only in hours that came as text. `BoundedTree` now refuses them while it reads the properties.
+
+**Test.** `OpeningHoursTest`. Fifteen of its cases fail without the fix.

@@ -5,13 +5,17 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.waypost.formats.FormatException;
+import dev.waypost.formats.text.FieldNames;
 import dev.waypost.formats.text.LenientJson;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Reads one JSON object as a tree, unless it is larger than any zone's properties may be. A tree
 /// takes many times the memory of its text.
 final class BoundedTree extends JsonParserDelegate {
+  private final Set<String> partsOfHours = new HashSet<>();
   private int chars;
 
   BoundedTree(JsonParser json) {
@@ -35,6 +39,16 @@ final class BoundedTree extends JsonParserDelegate {
     if (chars > ZoneDraft.MAX_PROPERTY_CHARS) {
       throw new FormatException(ZoneDraft.TOO_MANY_PROPERTIES);
     }
+    if (token == JsonToken.FIELD_NAME && isWithinHours() && !partsOfHours.add(currentName())) {
+      throw new FormatException("opening_hours has " + currentName() + " twice: give it once");
+    }
     return token;
+  }
+
+  /// A tree keeps only the last member of a name, which would open a site on a closed day.
+  private boolean isWithinHours() {
+    String parent = getParsingContext().getParent().getCurrentName();
+    return parent != null
+        && ZoneField.OPENING_HOURS.foldedNames().contains(FieldNames.fold(parent));
   }
 }

@@ -186,6 +186,14 @@ class OpeningHoursTest {
     assertThat(read(history(old))).isEqualTo(old);
   }
 
+  @Test
+  void anObjectThatListsClosedDaysTwiceIsRefused() throws IOException {
+    String twice = STORED.replace("]}", "],\"closed\":[\"2026-12-26\"]}");
+    assertThatThrownBy(() -> read(feature("\"opening_hours\":" + twice)))
+        .hasMessageContaining("opening_hours has closed twice");
+    assertThat(read(feature("\"own\":" + twice))).isNotNull();
+  }
+
   private static String feature(String properties) {
     return """
         {"type": "Feature", "id": "depot", "geometry": {"type": "Point", "coordinates": [21, 52]},
