@@ -184,15 +184,21 @@ final class Haulier implements AutoCloseable {
     patiently("all of " + period + " is judged")
         .pollDelay(Duration.ZERO)
         .pollInterval(Duration.ofSeconds(3))
-        .until(() -> recomputeOnce(period), Haulier::leavesOnlyWhatErasuresDecide);
+        .until(() -> recomputeOnce(period), this::leavesOnlyWhatErasuresDecide);
     System.out.printf("%s: %s is applied at %.0f%n", name, period, secondOf(Instant.now()));
   }
 
   /// No later one could judge those visits either.
-  private static boolean leavesOnlyWhatErasuresDecide(JsonNode job) {
+  private boolean leavesOnlyWhatErasuresDecide(JsonNode job) {
     JsonNode named = job.required("unjudged");
     return job.required("unjudged_devices").asInt() <= named.size()
-        && named.findValuesAsText("cause").stream().allMatch(each -> each.contains("erased"));
+        && named.valueStream().allMatch(this::liesBesideAnErasure);
+  }
+
+  private boolean liesBesideAnErasure(JsonNode stretch) {
+    String device = stretch.required("device").asText();
+    return stretch.required("cause").asText().contains("erased")
+        && itinerary.all(Itinerary.Erase.class).stream().anyMatch(e -> e.device().equals(device));
   }
 
   /// A recomputation needs the archive and every shard, so the time that faults last does not

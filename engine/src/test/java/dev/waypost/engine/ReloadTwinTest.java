@@ -49,7 +49,7 @@ import org.junit.jupiter.api.Test;
 class ReloadTwinTest {
   /// These have a stale flag, an empty set of episodes, an erasure after a tick with a delay, a
   /// compaction just after a load, and one that ends a wait.
-  private static final long[] SEEDS = {5, 8, 20, 2_339, 2_540};
+  private static final long[] SEEDS = {5, 8, 17, 20, 2_339, 2_540};
 
   private static final int TICKS = 600;
 
