@@ -5,4 +5,4 @@
 - **Cause:** An order with no `to` ends at its own date for what comes later.
 - **Fix:** None yet.
 - **Tried and failed:** Dating the order back when the clocks are set back. That [undid erasures](slow-clock-undoes-an-erasure.md), since a live position after a fast clock is the same input as an erased copy under a slow one. It needs a word from an administrator on which clock was wrong.
-- **Test:** Two cases of `SetBackClockTest` show it.
+- **Test:** Two cases of `SetBackClockTest` and one of `WaitsIT` show it.

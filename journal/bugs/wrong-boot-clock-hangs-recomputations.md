@@ -6,4 +6,4 @@
 - **Fix:** [A clock for stamps](../stamps-after-a-wrong-clock.md) gives the time. A job that was itself dated ahead fails and says so. A finished one goes only once a steady clock bears its age out.
 - **Wrong guesses:** None.
 - **Cost:** A finished job that is over six days old when a node takes charge is kept for up to a day longer.
-- **Test:** `WaitsIT.aBootWithAWrongDateLeavesNoHarmOnceTheClocksAreRight`, `JobAgesTest`.
+- **Test:** `WaitsIT.feedsAndRetentionGoByTheRightTimeAfterABootWithAWrongDate`, `JobAgesTest`.

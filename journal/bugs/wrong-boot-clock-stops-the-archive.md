@@ -6,4 +6,4 @@
 - **Fix:** [A clock for stamps](../stamps-after-a-wrong-clock.md) converts between them. A cursor that is a time asks each shard for its stamp.
 - **Wrong guesses:** None.
 - **Cost:** One question to each shard when a reader begins at a time. If a shard is down, that waits up to 4 s.
-- **Test:** `SetBackClockTest`, `WaitsIT.aBootWithAWrongDateLeavesNoHarmOnceTheClocksAreRight`.
+- **Test:** `SetBackClockTest`, `WaitsIT.feedsAndRetentionGoByTheRightTimeAfterABootWithAWrongDate`.

@@ -9,6 +9,7 @@ import dev.waypost.cluster.objects.BucketStore;
 import dev.waypost.cluster.objects.ObjectStore;
 import dev.waypost.fleet.local.LocalCluster;
 import dev.waypost.model.DurableFiles;
+import dev.waypost.testing.KnownBug;
 import dev.waypost.testing.S3Server;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +176,17 @@ class WaitsIT {
   }
 
   @Test
-  void aBootWithAWrongDateLeavesNoHarmOnceTheClocksAreRight() throws Exception {
+  @KnownBug("erasure-by-a-fast-clock")
+  void aDeviceThatWasErasedByAWrongDateIsHeardOnceTheClocksAreRight() throws Exception {
+    eraseTheVanByAWrongDate();
+
+    Instant from = Instant.now();
+    shell.lines(sending("van", from.plusSeconds(30)) + " --wait");
+
+    assertThat(shell.lines("waypost alerts --from " + from)).hasSize(1);
+  }
+
+  private void eraseTheVanByAWrongDate() throws Exception {
     assumeTrue(Files.exists(FAKETIME), "it needs libfaketime");
     start(1);
     shell.write("zones.csv", "id,lat,lon,radius_m\ndock,52,21,100\n");
@@ -185,6 +196,11 @@ class WaitsIT {
     shell.lines("waypost erasures add van --operator default --wait");
     cluster.stop();
     cluster.withCommandPrefix(_ -> List.of()).start().awaitHealthy();
+  }
+
+  @Test
+  void feedsAndRetentionGoByTheRightTimeAfterABootWithAWrongDate() throws Exception {
+    eraseTheVanByAWrongDate();
 
     Instant from = Instant.now();
     shell.lines(sending("bus", from) + " --wait");
