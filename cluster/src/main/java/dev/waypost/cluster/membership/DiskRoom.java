@@ -135,13 +135,15 @@ public final class DiskRoom {
   }
 
   /// The same for a deletion, or a key that may replace a leaked one. It may use most of the
-  /// reserve.
+  /// reserve, and another node that is already past that does not hold it up.
   public void takeFromReserve(long bytes) {
     take(bytes, true);
   }
 
   private void take(long bytes, boolean usesReserve) {
-    List<Disk> disks = Stream.concat(Stream.of(own.get()), others().join().stream()).toList();
+    Stream<Disk> heeded =
+        others().join().stream().filter(disk -> !usesReserve || disk.spareWithReserve() > 0);
+    List<Disk> disks = Stream.concat(Stream.of(own.get()), heeded).toList();
     synchronized (this) {
       long needed = bytes + unseenBytes();
       for (Disk disk : disks) {

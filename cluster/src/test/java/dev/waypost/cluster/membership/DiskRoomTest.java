@@ -34,6 +34,13 @@ class DiskRoomTest {
   }
 
   @Test
+  void anotherNodeThatSomethingElseHasFilledStopsNoDeletionOrKey() {
+    answer = completedFuture(List.of(disk("there", 0)));
+    assertRefusedFor("there", () -> room.take(1));
+    assertThatCode(() -> room.takeFromReserve(100)).doesNotThrowAnyException();
+  }
+
+  @Test
   void whatWasLetInCountsUntilTheReportsShowIt() {
     own = disk("here", RESERVE + 500);
     assertRefusedFor("here", () -> room.take(501));
