@@ -65,6 +65,23 @@ class SoundOrderTest {
     assertStaysIn("yard");
   }
 
+  /// The first numbers after a reboot are lost, or the counter resumes from a saved value.
+  @ParameterizedTest
+  @CsvSource({"5, 1, 20", "9, 1, 300", "4900, 1, 20", "5, 3, 0", "9, 6, 300"})
+  void withNoTimesARestartIsHeardAtAnyNumber(long firstSeq, int batch, int pauseSeconds) {
+    road.zone("yard", 2_000, 2_500, ZoneRules.DEFAULT);
+    for (int n = 0; n < 78; n++) {
+      boolean isAfter = n >= 18;
+      long seq = isAfter ? firstSeq + n - 18 : 5_000 + n;
+      road.arrives(
+          2 * (n / batch * batch) + (isAfter ? pauseSeconds : 0),
+          Trip.with(road.at(seq, 0, 50 * n), seq, ABSENT));
+    }
+    assertThat(road.visited()).containsExactly("yard");
+    assertThat(road.trip.count(Counter.RESTARTS)).isOne();
+    assertThat(road.trip.count(Counter.LATE)).isZero();
+  }
+
   private void assertStaysIn(String zone) {
     Trip trip = road.play().seconds(4).seconds(100).seconds(1_000);
     assertThat(trip.count(Counter.RESTARTS)).isZero();

@@ -61,10 +61,11 @@ record Latecomers(World world, Past past) {
   }
 
   /// Whether a held run lies in a hole, and did not come when its device's next position was due.
-  /// It need not wait for that one to show whether it is live.
+  /// It need not wait for that one to show whether it is live. With no times it must, since a
+  /// device that has restarted keeps no turn.
   static boolean cameOutOfTurn(Ledger ledger, Run run, Costs costs) {
     SoundPast sound = SoundPast.of(ledger, costs.rhythm());
-    Slot hole = sound == null || run.seen ? null : sound.holeOf(run);
+    Slot hole = sound == null || run.seen || run.timeless ? null : sound.holeOf(run);
     return hole != null
         && (hole.before != null || (run.firstSeq > Patience.RELAPSE_POSITIONS && !run.byTime))
         && !costs.isCurrent(run)
@@ -128,7 +129,9 @@ record Latecomers(World world, Past past) {
     return true;
   }
 
-  /// Or null, unless a line begins with a run that fits behind a [SoundPast].
+  /// Or null, unless a line begins with a run that fits behind a [SoundPast]. With no times, a new
+  /// count fits wherever numbers are missing, and nothing can contradict it. So such runs must also
+  /// lead up to one that was judged, or else the search decides.
   private @Nullable Relapse relapseOf(Device device, Ledger ledger, List<Run> line) {
     Run front = ledger.front();
     if (front == null || !world.hasTrueClock || SoundPast.precedes(front, line.getFirst())) {
@@ -140,7 +143,9 @@ record Latecomers(World world, Past past) {
       return null;
     }
     List<Run> behind = line.stream().filter(run -> !SoundPast.precedes(front, run)).toList();
-    return new Relapse(sound, behind, line, device.activeOutages(), costs);
+    return front.timeless && !sound.isLedUpToBy(behind.getLast())
+        ? null
+        : new Relapse(sound, behind, line, device.activeOutages(), costs);
   }
 
   /// A run may have been chained across positions that were judged.

@@ -114,6 +114,12 @@ record SoundPast(List<Run> judged, List<Run> runs, long sinceMillis) {
     return precedes(run, first) || mayPrecedeRough(run, first) ? new Slot(null, first) : null;
   }
 
+  /// Whether a run ends with the last number of a hole.
+  boolean isLedUpToBy(Run run) {
+    Slot hole = holeOf(run);
+    return hole != null && hole.after != null && run.lastSeq + 1 == hole.after.firstSeq;
+  }
+
   /// A very high first number is not kept.
   private static boolean mayPrecedeRough(Run run, Run first) {
     return first.firstSeq == Device.LAST_FIRST_SEQ
