@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.record.SavedRow.JITTER_MILLIS;
 
 import dev.waypost.engine.sequence.Times;
+import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.ClockFaults.Fault;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class Contradictions {
     }
     int[] came = SavedRow.orderOfArrival(rows);
     findSteps(came);
+    findLastingLags(came);
     if (came.length > 0 && !isLedUpTo(came[0])) {
       add(rows.getFirst(), rows.get(came[0]));
     }
@@ -82,6 +84,29 @@ final class Contradictions {
         }
         newest = Math.max(newest, came[end - 1]);
         first = end;
+      }
+    }
+  }
+
+  /// Looks for positions with no counter that came behind the newest, after which the device was
+  /// never as prompt again. Only that tells a backlog from a clock that was set back, if the device
+  /// sends in batches or over an uneven link, so that none of its positions pass for live. A few
+  /// stragglers or one last burst show no clock.
+  private void findLastingLags(int[] came) {
+    long[] bestLeadFrom = new long[came.length + 1];
+    bestLeadFrom[came.length] = Long.MIN_VALUE;
+    for (int i = came.length - 1; i >= 0; i--) {
+      bestLeadFrom[i] = Math.max(bestLeadFrom[i + 1], rows.get(came[i]).leadMillis());
+    }
+    for (int newest = 0, i = 0; i < came.length; i++) {
+      SavedRow row = rows.get(came[i]);
+      if (came[i] >= newest) {
+        newest = came[i];
+      } else if (row.seq() == ABSENT
+          && bestLeadFrom[i] < rows.get(newest).leadMillis() - Limits.CLOCK_TOLERANCE_MILLIS
+          && came.length - i >= Limits.RESET_POSITIONS
+          && !row.cameWith(rows.get(came[came.length - 1]))) {
+        add(row, rows.get(newest));
       }
     }
   }

@@ -1,0 +1,37 @@
+package dev.waypost.record;
+
+import static dev.waypost.engine.tick.Limits.SECOND;
+import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.record.Town.OPERATOR;
+import static dev.waypost.record.Van.minute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.waypost.model.Position;
+import dev.waypost.store.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A tracker with no counter sends three positions at a time, and its clock is set back.
+class SetBackInBatchesTest extends WithVan {
+  @ParameterizedTest
+  @ValueSource(longs = {300, 7_200})
+  void aReviewDoesNotTakeTheSecondPartForABacklog(long backSeconds) throws Exception {
+    List<Delivery> all = new ArrayList<>();
+    for (int i = 0; i < 54; i++) {
+      long millis = minute(0) + (i < 24 ? i : i - backSeconds) * SECOND;
+      var position =
+          Position.of(OPERATOR, Story.DEVICE, 1, 1, Town.lat(i % 3), Town.lon(7 * i - 170));
+      all.add(
+          new Delivery(
+              Story.copy(position, ABSENT, millis), minute(0) + (i - i % 3 + 2) * SECOND + 100));
+    }
+    shard.edit(Van.DOCK);
+    shard.deliver(all).settle();
+    assertThat(shard.visits()).singleElement().matches(visit -> visit.exitedAtMillis() != null);
+    Selection period = Selection.of(OPERATOR).withDevice(Story.DEVICE).between(0, minute(60));
+    assertThat(SoundStretches.of(shard.archive(), Window.read(shard.archive(), period, 0), null))
+        .hasSizeGreaterThan(1);
+  }
+}
