@@ -70,6 +70,16 @@ class SimulationTest {
   }
 
   @Test
+  void aLossIsSeenWhereABacklogRunsDownToTheLastJudgedPosition() {
+    forEach(LongStream.of(1272), SimulationTest::compareWithModel);
+  }
+
+  @Test
+  void aLossIsSeenAfterARowWithNoFix() {
+    forEach(LongStream.of(1209, 1246), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aLateVisitToOneZoneLeavesTheEditOfAnotherAlone() {
     forEach(LongStream.of(1387), SimulationTest::compareWithModel);
   }

@@ -47,6 +47,7 @@ class WholeStateTest {
           "Extras.stowedUntil",
           "Fix.floor",
           "Fix.previousMillis",
+          "Fix.previousSeq",
           "Recent.sieved",
           "Retrace.count",
           "Run.number",
