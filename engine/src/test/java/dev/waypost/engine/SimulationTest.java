@@ -80,6 +80,11 @@ class SimulationTest {
   }
 
   @Test
+  void aLateVisitThatWaitsForItsEndIsNotEnteredTwice() {
+    forEach(LongStream.of(1141), SimulationTest::compareWithModel);
+  }
+
+  @Test
   void aLateVisitToOneZoneLeavesTheEditOfAnotherAlone() {
     forEach(LongStream.of(1387), SimulationTest::compareWithModel);
   }

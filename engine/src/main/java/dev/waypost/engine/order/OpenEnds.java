@@ -86,7 +86,7 @@ final class OpenEnds {
     Episodes open = twin.episodesToChange();
     for (int revision : revisions) {
       int zone = world.revisions.zone(revision);
-      if (isShown.test(zone) && isUnknown(device, outage, zone)) {
+      if (isShown.test(zone) && !isSetAside(outage, zone) && isUnknown(device, outage, zone)) {
         twinTransitions.atLastPlace(twin, twin.believedTimeMillis(), 0, twin.believedSeq(), 0);
         open.removeInMargin(revision);
         twinTransitions.exit(twin, open, open.find(zone), revision, 0);
@@ -94,6 +94,12 @@ final class OpenEnds {
     }
     twinTransitions.end();
     twin.episodesChanged();
+  }
+
+  /// The twin may since have been presumed to enter that zone again, at the very same position.
+  private boolean isSetAside(Outage outage, int zone) {
+    return world.has(Provision.LATE_VISITS_ARE_DECIDED_ONCE)
+        && outage.openEnds.stream().anyMatch(end -> end.zone() == zone);
   }
 
   /// After a stop the twin's average lags behind its positions, and can still be inside.
