@@ -82,6 +82,27 @@ class SoundOrderTest {
     assertThat(road.trip.count(Counter.LATE)).isZero();
   }
 
+  @Test
+  @KnownBug("untimed-restart-on-used-numbers-goes-deaf")
+  void alsoAtOneThatItHasUsed() {
+    assertHeardAgainFrom(9);
+  }
+
+  @Test
+  void andWhenItCountsThemAgainFromOne() {
+    assertHeardAgainFrom(1);
+  }
+
+  private void assertHeardAgainFrom(long firstSeq) {
+    road.zone("yard", 1_295, 1_725, ZoneRules.DEFAULT);
+    for (int n = 0; n < 90; n++) {
+      boolean isAfter = n >= 50;
+      long seq = isAfter ? firstSeq + n - 50 : 1 + n;
+      road.arrives(isAfter ? n + 10 : n, Trip.with(road.at(seq, 0, 21.5 * n), seq, ABSENT));
+    }
+    assertThat(road.visited()).containsExactly("yard");
+  }
+
   private void assertStaysIn(String zone) {
     Trip trip = road.play().seconds(4).seconds(100).seconds(1_000);
     assertThat(trip.count(Counter.RESTARTS)).isZero();

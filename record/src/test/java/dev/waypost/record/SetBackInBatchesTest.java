@@ -6,14 +6,18 @@ import static dev.waypost.record.Town.OPERATOR;
 import static dev.waypost.record.Van.minute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.geo.zone.Zone;
+import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
+import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// A tracker with no counter sends three positions at a time, and its clock is set back.
+/// A tracker sends three positions at a time, and its clock is set back.
 class SetBackInBatchesTest extends WithVan {
   @ParameterizedTest
   @ValueSource(longs = {300, 7_200})
@@ -33,5 +37,36 @@ class SetBackInBatchesTest extends WithVan {
     Selection period = Selection.of(OPERATOR).withDevice(Story.DEVICE).between(0, minute(60));
     assertThat(SoundStretches.of(shard.archive(), Window.read(shard.archive(), period, 0), null))
         .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  @KnownBug("review-undoes-a-batch-trackers-reboot")
+  void aReviewKeepsTheStayOfOneWhoseCounterRestartsToo() throws Exception {
+    assertAStayOutlastsAReboot(3);
+  }
+
+  @Test
+  void asItDoesWhenThePositionsComeSingly() throws Exception {
+    assertAStayOutlastsAReboot(1);
+  }
+
+  private void assertAStayOutlastsAReboot(int batch) throws Exception {
+    List<Delivery> all = new ArrayList<>();
+    for (int i = 0; i < 21; i++) {
+      boolean isAfter = i >= 9;
+      long seq = isAfter ? i - 8L : 1_000L + i;
+      long millis = minute(0) + (5L * i - (isAfter ? 7_200 : 0)) * SECOND;
+      var position =
+          Position.of(OPERATOR, Story.DEVICE, seq, millis, Town.lat(i % 3), Town.lon(100 * i));
+      all.add(new Delivery(position, minute(0) + 5L * (i - i % batch + batch - 1) * SECOND + 100));
+    }
+    shard.edit(Zone.of(OPERATOR, "yard", Town.box(535, -500, 1_250, 500)));
+    shard.deliver(all).settle();
+    assertThat(shard.alerts())
+        .extracting(Alert::type)
+        .startsWith(Alert.Type.ENTER, Alert.Type.EXIT);
+    assertThat(shard.visits())
+        .singleElement()
+        .matches(visit -> visit.exitedAtMillis() != null, "closed");
   }
 }
