@@ -1,7 +1,6 @@
 package dev.waypost.record;
 
 import dev.waypost.engine.tick.Limits;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,9 +12,15 @@ final class UntimedCount {
   /// So many steps after the first position show at which pace those before it were taken.
   private static final int PACE_STEPS = 8;
 
+  /// A backlog ends within so many numbers of the position that came ahead of it.
+  static final int NEAR_STEPS = 32;
+
+  /// Fewer steps show no pace.
+  private static final int LEAST_STEPS = 3;
+
   private final NavigableMap<Long, SavedRow> rows = new TreeMap<>();
 
-  private final Map<Long, SavedRow> late = new HashMap<>();
+  private final NavigableMap<Long, SavedRow> late = new TreeMap<>();
 
   UntimedCount(SavedRow first) {
     rows.put(first.seq(), first);
@@ -39,6 +44,28 @@ final class UntimedCount {
   /// Whether a number lies between its first and its last.
   boolean spans(long seq) {
     return rows.firstKey() <= seq && seq <= rows.lastKey();
+  }
+
+  /// Whether it has a position with that one's number and place.
+  boolean repeats(SavedRow row) {
+    SavedRow same = get(row.seq());
+    return same != null && same.hasPlaceOf(row);
+  }
+
+  /// How far above a number it begins, with the late ones that lie above that number.
+  long stepsAbove(long seq) {
+    Long lateAbove = late.ceilingKey(seq);
+    return Math.min(rows.firstKey(), lateAbove == null ? Long.MAX_VALUE : lateAbove) - seq;
+  }
+
+  /// Whether it ends too far below a number for that to go on from it.
+  boolean isFarBelow(long seq) {
+    return seq - rows.lastKey() > NEAR_STEPS;
+  }
+
+  /// Whether the positions from one to another came no more than twice as fast as its own.
+  boolean hasPaceOf(SavedRow from, SavedRow to) {
+    return to.seq() - from.seq() >= LEAST_STEPS && 2 * stepMillis(from, to) >= firstStepMillis();
   }
 
   /// Once all have been added. A position that waited for another was judged at that one's time.

@@ -34,6 +34,9 @@ final class UntimedRows {
   /// The moments at which late ones came: by the first of each run, its last.
   private final NavigableMap<Long, Long> late = new TreeMap<>();
 
+  /// The positions before this index belong to a rise that has been looked at.
+  private int risenUntil;
+
   /// A wait depends on the operator's settings and the device's habits. So an engine is given the
   /// positions as they came, and says which were late and where the counter has restarted.
   private UntimedRows(Archive archive, List<SavedRow> came) {
@@ -114,43 +117,95 @@ final class UntimedRows {
 
   private void take(List<SavedRow> came, int at) {
     SavedRow row = came.get(at);
-    UntimedCount count = counts.isEmpty() ? null : counts.getLast();
     boolean isLate = cameLate(row.arrivalMillis());
-    if (count == null
-        || count.last().position().epoch() != row.position().epoch()
-        || (!isLate && beginsAnew(count, came, at))) {
-      counts.add(new UntimedCount(row));
-      countOf.put(row.number(), counts.getLast());
-      return;
+    UntimedCount count = counts.isEmpty() ? null : counts.getLast();
+    if (count != null && count.last().position().epoch() == row.position().epoch()) {
+      if (count.repeats(row) || (isLate && counts.stream().anyMatch(each -> each.repeats(row)))) {
+        return;
+      }
+      UntimedCount gap = isLate ? withGapAt(row.seq()) : null;
+      UntimedCount older = count.isFarBelow(row.seq()) ? olderWithRoomFor(row.seq()) : null;
+      if (older != null) {
+        count = older;
+        isLate = true;
+      } else if (gap != null && gap != count) {
+        count = gap;
+      } else if (count.get(row.seq()) != null
+          || (!isLate && ledToRestart(count, came, at))
+          || (at >= risenUntil && risesAnew(count, came, at, gap != null))) {
+        count = null;
+      }
+    } else {
+      count = null;
     }
-    if (isLate) {
-      count =
-          counts.reversed().stream()
-              .filter(each -> each.spans(row.seq()))
-              .findFirst()
-              .orElse(count);
-    }
-    SavedRow same = count.get(row.seq());
-    if (same == null || !same.hasPlaceOf(row)) {
-      countOf.put(row.number(), count);
+    if (count == null) {
+      count = new UntimedCount(row);
+      counts.add(count);
+      risenUntil = at;
     }
     count.add(row, isLate);
+    countOf.put(row.number(), count);
+  }
+
+  private @Nullable UntimedCount withGapAt(long seq) {
+    return counts.reversed().stream()
+        .filter(each -> each.spans(seq) && each.get(seq) == null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /// The end of a count may come after the next has begun.
+  private @Nullable UntimedCount olderWithRoomFor(long seq) {
+    return counts.reversed().stream()
+        .filter(each -> !each.isFarBelow(seq) && each.stepsAbove(seq) <= 0 && each.get(seq) == null)
+        .findFirst()
+        .orElse(null);
   }
 
   /// Whether a position is the first of those below the count's last that led to a restart.
-  private boolean beginsAnew(UntimedCount count, List<SavedRow> came, int at) {
-    SavedRow row = came.get(at);
-    SavedRow same = count.get(row.seq());
-    Integer restart = restarts.ceiling(row.number());
-    if (restart == null
-        || row.seq() > count.last().seq()
-        || (same != null && same.hasPlaceOf(row))) {
-      return false;
-    }
-    return same != null
-        || came.subList(at, came.size()).stream()
+  private boolean ledToRestart(UntimedCount count, List<SavedRow> came, int at) {
+    Integer restart = restarts.ceiling(came.get(at).number());
+    return restart != null
+        && came.get(at).seq() < count.last().seq()
+        && came.subList(at, came.size()).stream()
             .takeWhile(each -> each.number() < restart)
             .allMatch(each -> each.seq() <= count.last().seq());
+  }
+
+  /// Whether the rising numbers from a position on are a new count, though the engine may have
+  /// taken them for a backlog. They are if they run into a used number with another place. Unless
+  /// they fill a gap, they also are if they end short of the count or came at its pace. If the
+  /// count goes on after them, they must end far below it, and have its pace or outlast it.
+  private boolean risesAnew(UntimedCount count, List<SavedRow> came, int at, boolean fillsGap) {
+    SavedRow first = came.get(at);
+    if (first.seq() > count.last().seq()) {
+      return false;
+    }
+    SavedRow last = first;
+    boolean goesOn = false;
+    for (risenUntil = at + 1; risenUntil < came.size(); risenUntil++) {
+      SavedRow next = came.get(risenUntil);
+      if (count.repeats(next) || (next.seq() == last.seq() && next.hasPlaceOf(last))) {
+        continue;
+      }
+      goesOn = next.seq() > count.last().seq();
+      if (goesOn
+          || next.seq() <= last.seq()
+          || next.position().epoch() != first.position().epoch()) {
+        break;
+      }
+      if (count.get(next.seq()) != null) {
+        return true;
+      }
+      last = next;
+    }
+    long steps = count.stepsAbove(last.seq());
+    boolean isFar = steps > UntimedCount.NEAR_STEPS;
+    boolean isLive = count.hasPaceOf(first, last);
+    return !fillsGap
+        && (goesOn
+            ? isFar && (isLive || came.getLast().seq() <= count.last().seq())
+            : steps > SavedRow.STEP || isLive);
   }
 
   private @Nullable SavedRow place(SavedRow row) {
