@@ -8,6 +8,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 | Entry | Status |
 |---|---|
+| [A fault needs a contradiction](a-fault-needs-a-contradiction.md) | Current |
 | [A wild time in a young count](a-wild-time-in-a-young-count.md) | Current |
 | [Deciding at a batch's end, and by the whole way](deciding-at-a-batchs-end.md) | Current |
 | [First runs, hidden outages and corners](first-runs-hidden-outages-and-corners.md) | Current |
@@ -65,6 +66,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The port files: many small costs, and no large one](hot-cells.md) | Current |
 | [Job zones](job-zones.md) | Current |
 | [Pending revisions, and replaying an export](pending-revisions.md) | Current |
+| [The fullest disk decides whether an edit is taken](the-fullest-disk-decides.md) | Current |
 | [What one operator's zones may cost everyone](zone-costs.md) | Current |
 | [Who changed a zone, and which zones hold a point](zone-editors.md) | Current |
 | [How the zone index and journal are laid out](zone-index-layout.md) | Current |
@@ -115,6 +117,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [What an erasure leaves of a device](erasing-only-the-period.md) | Current |
 | [Erasing an operator's zones](erasing-zones.md) | Current |
 | [Erasing a device's history](erasure.md) | Current |
+| [What is stored, and what it owes](state-against-duties.md) | Current |
 
 ## Replication and failover
 
@@ -166,9 +169,11 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Each kind of load at its limit](everything-at-its-limit.md) | Current |
 | [A wait runs down only on evidence](evidence-for-waits.md) | Current |
 | [Garbage is charged what it costs](garbage-is-metered.md) | Current |
+| [One plan of a node's memory](memory-plan.md) | Current |
 | [Metering the judging](metered-judging.md) | Current |
 | [One rule for our delay](our-delay.md) | Current |
 | [Overload: refusing is not free](overload.md) | Current |
+| [Queues that we cause at senders which do not report them](queues-that-we-cause.md) | Current |
 | [What a backlog costs a whole node](the-cost-of-a-backlog.md) | Current |
 
 ## History and backups
@@ -182,6 +187,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Alert segments have indexes, for reviews and for reads that used to scan](indexes-of-alerts.md) | Current |
 | [Saying that a period is no longer whole](periods-cut-by-retention.md) | Current |
 | [The position archive: one bit stream per device, coded when a segment is written](position-archive.md) | Current |
+| [Stamps after a wrong clock](stamps-after-a-wrong-clock.md) | Current |
 
 ## Requests, files and sinks
 
@@ -279,6 +285,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The finders' scripts before release 0.6.0](scripts-before-0.6.0.md) | A record of runs |
 | [A second reading of the fixes of 0.6.0](second-reading-of-the-fixes.md) | A record of runs |
 | [Tests on a busy host](tests-on-a-busy-host.md) | Current |
+| [The gate of sound trips](the-gate-of-sound-trips.md) | Current |
 | [Tests that got weaker](weakened-tests.md) | Current |
 | [What each of the project's tests covers](what-the-tests-cover.md) | Current |
 
@@ -286,12 +293,15 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 [bugs/](bugs/) has a file for each. These are open:
 
+- [a late backlog with no `seq`, or no times, can pass for live](bugs/a-backlog-at-its-own-pace-passes-for-live.md)
 - [Two reads can look into every object of the archive](bugs/archive-is-read-whole.md)
 - [A busy catalog runs out of numbers](bugs/busy-catalog-runs-out-of-numbers.md)
 - [A busy node corrects single late positions up to an hour late](bugs/busy-node-corrects-late.md)
 - [A compaction stopped all shards at once](bugs/compaction-stops-all-shards.md)
 - [delays that no simulation shows](bugs/delays-that-no-simulation-shows.md)
 - [No budget counted the dossiers](bugs/dossiers-are-not-counted.md)
+- [an erasure that is ordered while the clocks are ahead drops later positions](bugs/erasure-by-a-fast-clock.md)
+- [an erasure that is ordered while all clocks are behind lets late copies in](bugs/erasure-by-a-slow-clock.md)
 - [A run of erasures stopped a webhook, and flooded it with repeats](bugs/erasures-starve-webhook.md)
 - [in an upgrade, a fault can decide which release's rules judge a backlog](bugs/fault-in-upgrade-changes-a-backlogs-rules.md)
 - [A device first heard at a high `seq` got no late visits from before that](bugs/first-heard-has-no-late-visits.md)
@@ -301,19 +311,24 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [in a storm, an edit reaches some parked silent devices only when the storm has drained](bugs/k18-edit-waits-for-storm.md)
 - [Noise near an edge gave wrong visits and lingers](bugs/k7-noise-near-an-edge.md)
 - [Open after a crash: with many refused devices, a new Kafka reader saves rows again](bugs/kafka-many-refused-devices-repeat-rows.md)
+- [large requests still end a node with a small heap](bugs/large-requests-still-end-a-small-node.md)
 - [A move within a rack makes its shard depend on that rack for a second](bugs/move-within-rack-depends-on-it.md)
 - [at QoS 1 or 2, a device over a limit holds up the others on its MQTT connection](bugs/mqtt-limit-stops-connection.md)
 - [Stalled MQTT uploads held up live positions](bugs/mqtt-stalled-uploads-stop-live-positions.md)
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
 - [After all nodes were down, waits stand for the outage a second time](bugs/outage-is-stood-for-twice.md)
+- [a recomputation that is applied while the clocks are ahead holds up later ones](bugs/recomputation-by-a-fast-clock.md)
+- [One refused tracker made punctual fleets raise `silent`](bugs/refusal-at-a-limit-raises-false-silent.md)
 - [Every checkpoint writes every remembered outage again](bugs/remembered-outages-fill-checkpoints.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
+- [a review undoes the reboot of a tracker that sends batches](bugs/review-undoes-a-batch-trackers-reboot.md)
+- [A row with no `seq` among numbered ones was never judged](bugs/rows-with-no-seq-among-numbered-ones.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
-- [A small step back of the clock hides in a gap](bugs/small-step-back-hides-in-a-gap.md)
+- [A visit within a small gap gets no alerts after a minute](bugs/small-gaps-log-no-visit-after-a-minute.md)
+- [while the stamps are ahead, a stop starts the ages of history again](bugs/stops-while-stamps-are-ahead.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
-- [Stragglers from before a step back of the clock pass for new positions](bugs/stragglers-from-before-a-step-back-pass-for-new.md)
 - [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)
-- [What is left of late visits at an edge](bugs/what-is-left-of-late-visits-at-an-edge.md)
+- [a tracker with no times that restarts onto used numbers is not heard](bugs/untimed-restart-on-used-numbers-goes-deaf.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)

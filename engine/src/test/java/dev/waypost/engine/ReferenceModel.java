@@ -74,9 +74,9 @@ final class ReferenceModel {
   private final ReferencePairs pairs;
   private final TreeMap<Long, Heard> waiting = new TreeMap<>();
   private final Map<Long, Missing> missing = new HashMap<>();
-
-  /// When an upload went straight from one position to another, by the lower and the higher.
-  private final Map<List<Long>, Integer> passedOver = new HashMap<>();
+  // When each position came that has a gap above it, or below it, if that was in a backlog.
+  private final Map<Long, Integer> belowGaps = new HashMap<>();
+  private final Map<Long, Integer> aboveGaps = new HashMap<>();
 
   private final List<Heard> suspects = new ArrayList<>();
   private final TrackFilter filter = new TrackFilter(Rules.CURRENT::has);
@@ -334,7 +334,7 @@ final class ReferenceModel {
       noteMissing(heard, top == null ? heard : waiting.firstEntry().getValue(), now);
     } else if (index > top.arrival.index()) {
       if (sendsBacklog) {
-        notePassing(previous, index, now);
+        aboveGaps.put(index, now);
       }
       noteMissing(top, heard, now);
       noteFirstSteps(top, heard, now);
@@ -345,7 +345,11 @@ final class ReferenceModel {
       filledAt = now;
       unfilled = 0;
       missing.get(index).touched = true;
-      notePassing(previous, index, now);
+      belowGaps.put(index, now);
+      aboveGaps.put(index, now);
+      if (previous != null && Math.abs(previous.index() - index) <= 4) {
+        (previous.index() < index ? belowGaps : aboveGaps).put(previous.index(), now);
+      }
     } else if (last != null && index + 1 < waiting.firstKey() && isSilence(last, heard, now)) {
       noteMissing(last, heard, now);
     }
@@ -513,9 +517,11 @@ final class ReferenceModel {
       return true;
     }
     Missing gap = missing.get(index - 1);
-    Integer passedAt = passedOver.get(List.of(last.arrival.index(), index));
-    if (gap.outage && passedAt != null && isNearlyWhole()) {
-      return now >= Math.min(passedAt + 3, gap.since + 900);
+    Integer below = belowGaps.get(last.arrival.index());
+    Integer above = aboveGaps.get(index);
+    boolean isLoss = below != null && below.equals(above) && index - last.arrival.index() <= 4;
+    if (gap.outage && isLoss && isNearlyWhole()) {
+      return now >= Math.min(below + 3, gap.since + 900);
     }
     boolean patient = gap.outage && (gap.touched || unfilled < 2);
     return patient
@@ -523,19 +529,12 @@ final class ReferenceModel {
         : now >= gap.since + 3;
   }
 
-  private void notePassing(Arrival previous, long index, int now) {
-    if (previous != null && Math.abs(previous.index() - index) <= 4) {
-      passedOver.put(
-          List.of(Math.min(previous.index(), index), Math.max(previous.index(), index)), now);
-    }
-  }
-
-  /// Whether the waiting positions come to four for each gap among them, but for those after the
+  /// Whether the waiting positions come to eight for each gap among them, but for those after the
   /// last.
   private boolean isNearlyWhole() {
     List<Long> afterGaps =
         waiting.keySet().stream().filter(index -> !waiting.containsKey(index - 1)).toList();
-    return waiting.headMap(afterGaps.getLast()).size() >= 4 * (afterGaps.size() - 1);
+    return waiting.headMap(afterGaps.getLast()).size() >= 8 * (afterGaps.size() - 1);
   }
 
   /// Whether positions are missing before this one. A counter that skips at its first three steps

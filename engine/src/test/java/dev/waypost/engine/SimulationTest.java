@@ -70,18 +70,19 @@ class SimulationTest {
   }
 
   @Test
-  void aLossIsSeenWhereABacklogRunsDownToTheLastJudgedPosition() {
-    forEach(LongStream.of(1272), SimulationTest::compareWithModel);
+  void aLossInABacklogIsTheModels() {
+    forEach(LongStream.of(1209, 1246, 1272), SimulationTest::compareWithModel);
   }
 
   @Test
-  void aLossIsSeenAfterARowWithNoFix() {
-    forEach(LongStream.of(1209, 1246), SimulationTest::compareWithModel);
+  void aLossInABacklogDoesNotDependOnHowItsRowsAreCut() {
+    forEach(LongStream.of(1175, 1383), SimulationTest::compareReplicas);
   }
 
   @Test
   void aLateVisitThatWaitsForItsEndIsNotEnteredTwice() {
     forEach(LongStream.of(1141), SimulationTest::compareWithModel);
+    forEach(LongStream.of(1190), SimulationTest::compareUnderStrain);
   }
 
   @Test

@@ -47,7 +47,6 @@ class WholeStateTest {
           "Extras.stowedUntil",
           "Fix.floor",
           "Fix.previousMillis",
-          "Fix.previousSeq",
           "Recent.sieved",
           "Retrace.count",
           "Run.number",

@@ -66,7 +66,7 @@ final class Bundles {
   private static void join(World world, Ledger ledger, Run lower, Run upper, Costs costs) {
     Runs held = ledger.held;
     Link link = costs.rhythm().link(lower, upper);
-    boolean isLost = upper.gap.isLoss(link) && Patience.isPassedOver(ledger, upper);
+    boolean isLost = upper.gap.isLoss(link) && Patience.isNearlyWhole(ledger.held);
     Gap wait = isLost ? new Gap(Gap.Kind.SMALL, upper.gap.narrowedAt(), false) : upper.gap;
     held.remove(upper);
     upper.within = Gap.longerOf(upper.within, isLost ? wait : Gaps.widened(wait, link));

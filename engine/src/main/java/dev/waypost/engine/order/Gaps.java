@@ -18,32 +18,24 @@ import org.jspecify.annotations.Nullable;
 /// Keeps each held run's [Gap] up to date: a new position opens one, or fills a part of one.
 final class Gaps {
   /// What a position says as it comes, and is not kept with it.
-  record Sent(long floor, long previousMillis, long previousSeq) {
+  record Sent(long floor, long previousMillis) {
     static Sent with(Fix fix) {
-      return new Sent(fix.floor, fix.previousMillis, fix.previousSeq);
+      return new Sent(fix.floor, fix.previousMillis);
     }
 
     /// Whether the row just before was the last of one run, and only a few are missing up to the
     /// position's own.
     boolean passesUp(Run lower, Run own, Costs costs) {
-      return cameAfter(lower, lower.lastSeq, lower.toSeq, lower.toMillis, costs)
+      return previousMillis == lower.toMillis
+          && lower.toSeq == lower.lastSeq
           && areNear(lower, own, costs);
     }
 
     /// The same where that row was the first of a later run.
     boolean passesDown(Run upper, Run own, Costs costs) {
-      return cameAfter(upper, upper.firstSeq, upper.fromSeq, upper.fromMillis, costs)
+      return previousMillis == upper.fromMillis
+          && upper.fromSeq == upper.firstSeq
           && areNear(own, upper, costs);
-    }
-
-    /// Whether the row just before was the one at an end of a run. If that has no fix, the run has
-    /// no time for it, so its number must tell.
-    private boolean cameAfter(Run run, long endSeq, long timedSeq, long timeMillis, Costs costs) {
-      return (timedSeq == endSeq && previousMillis == timeMillis)
-          || ((timedSeq != endSeq || run.isBlind())
-              && !run.byTime
-              && previousSeq == endSeq
-              && costs.rhythm().rules().has(Provision.A_FAULT_NEEDS_A_CONTRADICTION));
     }
 
     private boolean areNear(Run lower, Run upper, Costs costs) {
@@ -124,8 +116,7 @@ final class Gaps {
       noteFilling(device, ledger, filled);
     }
     if (after != null && taken.above() == null) {
-      Run below = device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION) ? own : run;
-      boolean together = below != null && sent.passesDown(after, below, costs);
+      boolean together = run != null && sent.passesDown(after, run, costs);
       after.gap = ofOutage ? narrowed(device, filled, Gap.BELOW, together) : filled;
     }
     if (run != null && taken.isFirstOfRun()) {
@@ -138,8 +129,13 @@ final class Gaps {
   ///
   /// @param together whether the row before that was the one on the other side
   private static Gap narrowed(Device device, Gap gap, int side, boolean together) {
+    // Sides that came at different moments may be of two parts, and a third may be on its way.
+    boolean forgets =
+        gap.narrowedAt() != device.arrivalAt()
+            && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
     return device.follows(Provision.LOSSES_ARE_SMALL_GAPS)
-        ? gap.narrowed(together ? Gap.TOGETHER : side, device.arrivalAt())
+        ? (forgets ? gap.withoutSides() : gap)
+            .narrowed(together ? Gap.TOGETHER : side, device.arrivalAt())
         : gap;
   }
 

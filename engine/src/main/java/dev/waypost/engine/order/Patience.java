@@ -24,7 +24,7 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   static final int RELAPSE_POSITIONS = 5;
 
   /// A backlog with fewer between its gaps is not nearly whole.
-  private static final int POSITIONS_PER_LOSS = 4;
+  private static final int POSITIONS_PER_LOSS = 8;
 
   /// Whether the run is believed. `last` says that no more positions will come.
   boolean isProven(Run front, Link link, boolean last) {
@@ -173,24 +173,21 @@ record Patience(Device device, Ledger ledger, Costs costs, List<Run> line) {
   boolean isLoss(Run front, Link link) {
     Run next = line.getFirst();
     return next.gap.isLoss(link)
-        && (!device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION) || isPassedOver(ledger, next))
+        && (!device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION) || isNearlyWhole(ledger.held))
         && !holdsAnyBetween(front, next)
         && (!next.byTime || onlyGapsPart(front, ledger.nearest()));
   }
 
-  /// Whether one request went straight past the gap before a run, in a backlog that is nearly
-  /// whole. Otherwise the backlog may be coming in parts, of which another has what is missing.
-  static boolean isPassedOver(Ledger ledger, Run run) {
-    Runs held = ledger.held;
-    return run.gap.has(Gap.TOGETHER)
-        && held.positions() - held.last().size >= POSITIONS_PER_LOSS * (held.count() - 1L);
+  /// A backlog that is not may be coming in parts, of which another has what is missing.
+  static boolean isNearlyWhole(Runs held) {
+    return held.positions() - held.last().size >= POSITIONS_PER_LOSS * (held.count() - 1L);
   }
 
   /// Whether more positions in the held runs could shorten the wait of the first.
   static boolean mayProveLoss(Device device, Ledger ledger) {
     return !ledger.held.isEmpty()
-        && ledger.held.first().gap.has(Gap.TOGETHER)
-        && !isPassedOver(ledger, ledger.held.first())
+        && ledger.held.first().gap.has(Gap.BELOW | Gap.ABOVE)
+        && !isNearlyWhole(ledger.held)
         && device.follows(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
   }
 

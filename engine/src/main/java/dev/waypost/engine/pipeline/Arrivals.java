@@ -278,17 +278,17 @@ public final class Arrivals {
       passage.row = rows[i];
       passage.device = devices[i];
       passage.stage = stage;
-      notePrevious(passage.fix, batch, rows[i]);
+      passage.fix.previousMillis = previousMillis(batch, rows[i]);
       passageNumbers[i] = unfinished++;
       readAhead.device(device);
     }
   }
 
-  /// Notes the time and number of the row before, if that is of the same device.
-  private static void notePrevious(Fix fix, PositionBatch batch, int row) {
-    boolean follows = row > 0 && batch.keyHash(row - 1) == batch.keyHash(row);
-    fix.previousMillis = follows ? batch.timeMillis(row - 1) : Position.ABSENT;
-    fix.previousSeq = follows ? batch.seq(row - 1) : Position.ABSENT;
+  /// The time of the row before, if that is of the same device.
+  private static long previousMillis(PositionBatch batch, int row) {
+    return row > 0 && batch.keyHash(row - 1) == batch.keyHash(row)
+        ? batch.timeMillis(row - 1)
+        : Position.ABSENT;
   }
 
   private int begin(Device device, Passage passage, @Nullable Foresight foresight) {

@@ -78,9 +78,6 @@ public final class Fix {
   /// The same for the time of the row just before it, if that was of its device.
   public long previousMillis = ABSENT;
 
-  /// And for that row's `seq`.
-  public long previousSeq = ABSENT;
-
   public void read(PositionBatch batch, int row, long wallMillis) {
     this.wallMillis = wallMillis;
     ownTime = batch.timeMillis(row) != ABSENT;

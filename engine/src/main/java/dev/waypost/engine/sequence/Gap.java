@@ -62,6 +62,10 @@ public record Gap(Kind kind, long openedAt, boolean behindBacklog, int sides, lo
         kind, openedAt, behindBacklog, (sides & (BELOW | ABOVE | WATCHED)) | side, arrivedAt);
   }
 
+  public Gap withoutSides() {
+    return new Gap(kind, openedAt, behindBacklog, sides & WATCHED, narrowedAt);
+  }
+
   public Gap watched() {
     return new Gap(kind, openedAt, behindBacklog, sides | WATCHED, narrowedAt);
   }
