@@ -329,6 +329,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [A visit within a small gap gets no alerts after a minute](bugs/small-gaps-log-no-visit-after-a-minute.md)
 - [while the stamps are ahead, a stop starts the ages of history again](bugs/stops-while-stamps-are-ahead.md)
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
+- [the engine and its reference model differ on one epoch](bugs/the-engine-and-its-model-differ-on-an-epoch.md)
 - [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)
 - [a tracker with no times that restarts onto used numbers is not heard](bugs/untimed-restart-on-used-numbers-goes-deaf.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)
