@@ -47,7 +47,14 @@ final class BackupRun {
   /// shard's owner can break one.
   private static final int TRIES = 10;
 
+  /// After a failure of the cluster's, each try waits this much longer than the one before.
+  private static final Duration PAUSE_STEP = Duration.ofSeconds(1);
+
+  /// A copy's node could not read one of its files, perhaps from the archive.
+  private static final int UNREADABLE = 404;
+
   private static final int GONE = 410;
+  private static final int SERVER_ERROR = 500;
   private static final int SMALL_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 16;
 
@@ -96,14 +103,17 @@ final class BackupRun {
 
   private static void awaitRestores(ObjectStore store) throws IOException {
     var holds = new BackupHold.Watch(store, System::nanoTime);
-    try {
-      for (int seconds = 0; holds.isHeld(); seconds++) {
-        if (seconds % SECONDS_BETWEEN_NOTICES == 0) {
-          System.err.println(
-              "Waiting for a restore that is reading the earlier backup in " + store);
-        }
-        Thread.sleep(Duration.ofSeconds(1));
+    for (int seconds = 0; holds.isHeld(); seconds++) {
+      if (seconds % SECONDS_BETWEEN_NOTICES == 0) {
+        System.err.println("Waiting for a restore that is reading the earlier backup in " + store);
       }
+      pause(Duration.ofSeconds(1));
+    }
+  }
+
+  private static void pause(Duration length) throws InterruptedIOException {
+    try {
+      Thread.sleep(length);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the backup was stopped");
@@ -328,6 +338,10 @@ final class BackupRun {
           throw e;
         }
         System.err.println("Starting " + what + " again: " + e.getMessage());
+        if (e instanceof WaypostException answer
+            && (answer.status() == UNREADABLE || answer.status() >= SERVER_ERROR)) {
+          pause(PAUSE_STEP.multipliedBy(tries));
+        }
       }
     }
   }

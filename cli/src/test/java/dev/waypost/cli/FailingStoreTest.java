@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -114,6 +115,21 @@ class FailingStoreTest {
     proxy.failOnce(Fault.LOSES_ANSWER);
     assertThat(store.replace("other", null, new byte[1])).isTrue();
     assertThat(store.replace("other", null, new byte[2])).isFalse();
+  }
+
+  @Test
+  @Timeout(180)
+  void aBackupOutlastsSecondsOfErrorsFromTheArchive(@TempDir Path folder) throws Exception {
+    try (var nodes = new InProcessNodes(folder.resolve("nodes"), 1)) {
+      archiveAPosition(nodes);
+      await().until(() -> !objectsOf(nodes).isEmpty());
+      Instant healed = Instant.now().plusSeconds(12);
+      proxy.setFaults(_ -> Instant.now().isBefore(healed) ? Fault.LOSES_ANSWER : Fault.NONE);
+
+      InProcessNodes.Outcome outcome = nodes.run("backup", folder.resolve("saved").toString());
+
+      assertThat(outcome.exitCode()).as(outcome.err()).isZero();
+    }
   }
 
   @Test
