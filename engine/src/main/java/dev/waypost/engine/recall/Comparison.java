@@ -161,7 +161,8 @@ public final class Comparison {
 
   /// Whether the saved track lacks a position's number, just where its time puts it.
   private boolean fillsGapInCount(Sighting one) {
-    return one.count() != Sighting.UNCOUNTED && earlierNear(one).allMatch(one::agreesWith);
+    List<Sighting> near = one.count() == Sighting.UNCOUNTED ? List.of() : earlierNear(one).toList();
+    return !near.isEmpty() && near.stream().allMatch(one::agreesWith);
   }
 
   /// The saved positions that bear on one, and had come before it.
