@@ -294,6 +294,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 [bugs/](bugs/) has a file for each. These are open:
 
 - [a late backlog with no `seq`, or no times, can pass for live](bugs/a-backlog-at-its-own-pace-passes-for-live.md)
+- [a keeper and a standby stayed on different checkpoints](bugs/a-keeper-and-a-standby-stay-on-different-checkpoints.md)
 - [Two reads can look into every object of the archive](bugs/archive-is-read-whole.md)
 - [A busy catalog runs out of numbers](bugs/busy-catalog-runs-out-of-numbers.md)
 - [A busy node corrects single late positions up to an hour late](bugs/busy-node-corrects-late.md)

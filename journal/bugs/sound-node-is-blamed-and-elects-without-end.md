@@ -9,8 +9,10 @@
 3. Any standby would do, also the one on the slow node. So the keeper won, and handed the shard back.
 4. Nothing made the node pause before it gave the shard up again.
 
-**Fix.** Late followers count against their owner only if all are alive and no other shard of that owner is on time. The replica that has time must be the standby. `Retreats` makes a node keep a group that has come back for 10 s, and then for twice as long each time.
+**Fix.** Late followers count against their owner only if all are alive and no other shard of that owner is on time. `Retreats` makes a node keep a group that has come back for 10 s, and then for twice as long each time.
 Counting only the node's own disk was simpler, but narrow links and a starved processor show only through followers.
+
+**What failed.** Asking that the standby itself have time, against the third cause. On a loaded machine, `SlowNodeIT` then saw a node with a slow disk keep one shard for two minutes. The logs do not say why, but fit a standby that was busy while the third node was not. That condition was taken out again.
 
 **Cost.** A node that is really slow, and gets a shard back, keeps it late for that pause.
 

@@ -428,10 +428,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   @Override
-  public boolean standsBy(RaftGroup group, NodeId follower) {
+  public boolean hasStandby(RaftGroup group) {
     return !machines.containsKey(group.name())
-        || group.followers().stream()
-            .anyMatch(each -> each.voter().node().equals(follower) && Crew.holdsEngine(each));
+        || group.followers().stream().anyMatch(Crew::holdsEngine);
   }
 
   /// On the owner: makes the slots from `at` a new shard on the same nodes, unless that is done. It

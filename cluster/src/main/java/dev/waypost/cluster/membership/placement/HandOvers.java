@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,24 +57,24 @@ final class HandOvers {
     handOver(group, preferred, report -> report.hasRoomFor(group.name()));
   }
 
-  /// For a node that is slow to get entries saved: has the others elect a leader, if a standby has
-  /// time. A planned hand-over would wait for this node's disk and links. Any other replica would
-  /// stand still for longer than the shard is late here, or hand it back.
+  /// For a node that is slow to get entries saved: has the others elect a leader, if one of them
+  /// has time. A planned hand-over would wait for this node's disk and links. A shard with no
+  /// standby stays, since it would stand still for longer than it is late here.
   boolean giveWay(RaftGroup group, GroupPlacement placement) {
-    List<NodeId> others = placement.replicas().stream().filter(node -> !node.equals(self)).toList();
-    if (!retreats.allows(group.name(), System.nanoTime())
-        || others.stream().noneMatch(node -> shards.standsBy(group, node))) {
+    if (!retreats.allows(group.name(), System.nanoTime()) || !shards.hasStandby(group)) {
       return false;
     }
-    Map<NodeId, CompletableFuture<Optional<Boolean>>> answers =
-        others.stream().collect(Collectors.toMap(node -> node, reports::hasTime));
+    List<Optional<Boolean>> answers =
+        placement.replicas().stream()
+            .filter(node -> !node.equals(self))
+            .map(reports::hasTime)
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .toList();
     boolean gaveWay =
-        answers.values().stream().allMatch(answer -> answer.join().isPresent())
-            && answers.entrySet().stream()
-                .anyMatch(
-                    each ->
-                        each.getValue().join().orElse(false)
-                            && shards.standsBy(group, each.getKey()))
+        answers.contains(Optional.of(true))
+            && !answers.contains(Optional.<Boolean>empty())
             && group.fallSilent();
     if (gaveWay) {
       retreats.note(group.name(), System.nanoTime());

@@ -22,8 +22,8 @@ public interface Splitter {
     return true;
   }
 
-  /// On a group's owner: whether that follower holds its state in memory.
-  default boolean standsBy(RaftGroup group, NodeId follower) {
+  /// On a group's owner: whether some follower holds its state in memory.
+  default boolean hasStandby(RaftGroup group) {
     return true;
   }
 
