@@ -15,6 +15,7 @@ from cores import Cores, Host, Place, time_limit_s, turn
 from jobs import Job
 
 FAILING_TEST = re.compile(r"^\[ERROR\] (?!Tests run).*<<< (FAILURE|ERROR)!")
+CAUSE = re.compile(r"Process Exit Code|OutOfMemoryError|Killed|-Dseed=\d+ -Dseeds=1\b")
 POLL_S, QUIET_S = 5, 60
 
 
@@ -33,13 +34,15 @@ class Outcome:
 
 
 def gist(log: Path) -> list[str]:
-    """What a failed job said of its failure: each failed test with the start of its message, or else Maven's first
-    errors, or else its last lines. Then its last seed."""
+    """What a failed job said of its failure: each failed test with the start of its message and the lines that name a
+    cause, or else Maven's first errors, or else its last lines. Then its last seed."""
     lines = log.read_text(errors="replace").splitlines()
     if lines and lines[-1].startswith("TIMED OUT"):
         return lines[-1:]
     tests = [at for at, line in enumerate(lines) if re.match(r"\[ERROR\] +[A-Za-z0-9]+(Test|IT)[.>$ :]", line)]
-    told = ([lines[at] for at in sorted({at for first in tests for at in range(first, min(first + 8, len(lines)))})]
+    causes = [at for at, line in enumerate(lines) if tests and at > tests[0] and CAUSE.search(line)]
+    starts = {at for first in tests for at in range(first, min(first + 8, len(lines)))}
+    told = ([lines[at] for at in sorted({*starts, *causes[:12]})]
             or [line for line in lines if re.match(r"\[(ERROR|WARNING)\] .*(\.java|Failed to execute)", line)]
             or lines[-25:])
     seeds = [line for line in lines if re.search(r"-Dwaypost.seed=-?\d+$", line)]

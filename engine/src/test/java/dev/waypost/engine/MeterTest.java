@@ -97,6 +97,25 @@ class MeterTest {
     assertThat(trip.engine.outcome().faults()).isEmpty();
   }
 
+  @Test
+  void garbageThatOnlyLacksRoomIsNotSortedAtEachTry() {
+    trip.allowance = Allowance.UNMETERED;
+    trip.releasable = 0;
+    trip.stay(OUT, 10);
+    sendGarbage(500);
+    trip.seconds(7_200);
+    assertThat(trip.count(Counter.HELD)).isGreaterThan(16);
+
+    trip.allowance = new Allowance(10, Map.of(), Set.of());
+    for (int second = 0; second < 10; second++) {
+      assertThat(trip.seconds(1).engine.isBehind(OPERATOR)).isFalse();
+    }
+
+    trip.allowance = Allowance.UNMETERED;
+    trip.releasable = Long.MAX_VALUE;
+    assertThat(trip.seconds(7_200).count(Counter.HELD)).isZero();
+  }
+
   /// Ticks until `alerts` have come, none of the ticks with more than its allowance and a position.
   private void expectInPortions(long alerts) {
     for (int tick = 0; tick < 1_000 && trip.count(Counter.ALERTS) < alerts; tick++) {

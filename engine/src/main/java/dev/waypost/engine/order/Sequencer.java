@@ -364,7 +364,8 @@ public final class Sequencer {
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     endUploads();
-    if (LonePositions.has(device) && (deadline(device) > now || loneGap.release(device))) {
+    if (lacksOnlyRoom(device, now)
+        || (LonePositions.has(device) && (deadline(device) > now || loneGap.release(device)))) {
       return;
     }
     Ledger ledger = Ledgers.open(device);
@@ -375,6 +376,23 @@ public final class Sequencer {
       advance(device, ledger, line, now, true);
     }
     Ledgers.close(device, ledger);
+  }
+
+  /// Whether all that is due is a long backlog for which this tick has no room. To put that in
+  /// order at each try would make a late shard later.
+  private boolean lacksOnlyRoom(Device device, long now) {
+    if (world.releasable > 0
+        || !device.has(Device.BUSY)
+        || !world.has(Provision.HELD_POSITIONS_ARE_BOUNDED)) {
+      return false;
+    }
+    Ledger ledger = device.ledger();
+    return ledger.doubted == null
+        && ledger.interrupted == null
+        && ledger.deadline == ledger.waitEnd
+        && ledger.waitEnd > dueBy(ledger, now)
+        && ledger.waitEnd <= now
+        && Math.min(ledger.letGoAt, Vetting.dismissedEnd(ledger)) > now;
   }
 
   private void attendFully(Device device, Ledger ledger, long now) {
