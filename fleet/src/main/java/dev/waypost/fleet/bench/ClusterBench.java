@@ -363,6 +363,7 @@ public final class ClusterBench {
               "redraw_reporting_p99_ms",
               latencies.all(Kind.REDRAW_REPORTING).getValueAtPercentile(99))
           .whole("redraw_reporting_max_ms", latencies.all(Kind.REDRAW_REPORTING).getMaxValue())
+          .whole("redraw_silent_p99_ms", latencies.all(Kind.REDRAW_SILENT).getValueAtPercentile(99))
           .whole("redraw_silent_max_ms", latencies.all(Kind.REDRAW_SILENT).getMaxValue());
     }
     Scenario scenario = subject.scenario();
@@ -379,7 +380,10 @@ public final class ClusterBench {
               latencies.between(fromMillis, toMillis, Kind.STORM_ALERT).getValueAtPercentile(95))
           .whole(
               "storm_last_alert_ms",
-              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ALERT) - fromMillis);
+              latencies.doneMillis(fromMillis, toMillis, Kind.STORM_ALERT) - fromMillis)
+          .whole(
+              "storm_whole_last_alert_ms",
+              latencies.doneMillis(fromMillis, toMillis, Kind.WHOLE_BACKLOG_ALERT) - fromMillis);
     }
   }
 }

@@ -58,11 +58,11 @@ final class AlertTimer {
     if (departure != null) {
       Kind live = (late || departure.inGap()) ? Kind.GAP_ALERT : Kind.PROMPT_ALERT;
       long scheduled = pace.scheduledMillis(departure.gateway(), departure.dueMillis());
-      latencies.record(
-          load.isBuffering(group.operator(), group.device()) ? Kind.STORM_ALERT : live,
-          scheduled,
-          readMillis,
-          alerts);
+      boolean ofStorm = load.isBuffering(group.operator(), group.device());
+      latencies.record(ofStorm ? Kind.STORM_ALERT : live, scheduled, readMillis, alerts);
+      if (ofStorm && load.fillsItsOutage(group.operator(), group.device())) {
+        latencies.record(Kind.WHOLE_BACKLOG_ALERT, scheduled, readMillis, alerts);
+      }
     }
   }
 

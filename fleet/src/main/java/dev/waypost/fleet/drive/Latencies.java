@@ -29,6 +29,8 @@ public final class Latencies {
     /// Acknowledgements and alerts of the storm's devices.
     STORM_ACKNOWLEDGEMENT,
     STORM_ALERT,
+    /// Those of the latter again whose device lost no position of its backlog.
+    WHOLE_BACKLOG_ALERT,
     /// From the redraw to the alert of a device that went on reporting.
     REDRAW_REPORTING,
     REDRAW_SILENT,

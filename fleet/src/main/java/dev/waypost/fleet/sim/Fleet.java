@@ -14,8 +14,10 @@ import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class Fleet implements Load {
   private final FleetSlice slice;
   private final int liveGateways;
   private final int stormGateways;
+  private final Map<Long, Boolean> filledByLink = new ConcurrentHashMap<>();
 
   public Fleet(Territory world, FleetSlice slice, int gateways) {
     if (gateways < 1) {
@@ -110,6 +113,14 @@ public final class Fleet implements Load {
   public boolean isBuffering(String operator, String name) {
     Vehicle device = world.device(operator, name);
     return device != null && device.buffering();
+  }
+
+  @Override
+  public boolean fillsItsOutage(String operator, String name) {
+    Vehicle device = world.device(operator, name);
+    return device != null
+        && filledByLink.computeIfAbsent(
+            device.seed(Vehicle.Trait.LINK), _ -> new RadioLink(device).fillsItsOutage());
   }
 
   @Override

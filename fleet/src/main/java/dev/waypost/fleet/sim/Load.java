@@ -72,6 +72,11 @@ public interface Load {
   /// Whether a device is one of the storm's.
   boolean isBuffering(String operator, String device);
 
+  /// Whether it is, and its whole backlog comes.
+  default boolean fillsItsOutage(String operator, String device) {
+    return false;
+  }
+
   /// The live rate of all slices together, on the timetable's clock.
   double positionsPerSecond();
 

@@ -73,6 +73,14 @@ public final class RadioLink {
     return fate < LOST || (seq > lastBufferedSeq && delayMillis(fate) > USUAL_LONGEST_DELAY_MILLIS);
   }
 
+  /// Whether its outage is filled: no position of the backlog is lost, nor one on either side of
+  /// it.
+  boolean fillsItsOutage() {
+    return lastBufferedSeq > 0
+        && LongStream.rangeClosed(Vehicle.POSITIONS_BEFORE_OUTAGE, lastBufferedSeq + 1L)
+            .noneMatch(seq -> Dice.unit(seed, seq) < LOST);
+  }
+
   /// Whether the device may really seem silent soon after a position: one of the next few, which
   /// the filter might be waiting for, is not sent on time or not at all.
   public boolean faltersAfter(long seq) {

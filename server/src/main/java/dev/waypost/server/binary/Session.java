@@ -292,7 +292,8 @@ final class Session {
       kind.wasBehindItsBacklog();
     }
     FlowKey before = flow;
-    boolean backlog = kind.isBacklog(own.backlog(), rows.length, ageMillis);
+    boolean backlog =
+        kind.isBacklog(batch.slots(), own.backlog(), rows.length, ageMillis, nowMillis());
     flow = new FlowKey(own.operator(), kind.expectsBacklog());
     if (gateway != Origin.ANONYMOUS || flow.mixes(before)) {
       origin = origin.ofGateway();
