@@ -135,7 +135,7 @@ public final class Followers {
     if (runUp != null) {
       runUp.look(shipping.savedStamp(), seen, splitsSoon && isSettled(crew), now);
     }
-    orderCheckpoint(seen, wantsHeadStart(present, seen, now), now);
+    orderCheckpoint(present, seen, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
       repeatedNanos = now;
       compareDigests(group, crew.voters());
@@ -238,7 +238,8 @@ public final class Followers {
         && headStart.isOnItsWay(shipping.savedStamp(), now);
   }
 
-  private void orderCheckpoint(List<Seen> seen, boolean forHeir, long now) {
+  private void orderCheckpoint(List<Follower> present, List<Seen> seen, long now) {
+    boolean forHeir = wantsHeadStart(present, seen, now);
     Checkpoints checkpoints = machine.checkpoints();
     boolean beforeSplit = runUp != null && runUp.wantsCheckpoint(checkpoints.savedStamp());
     CheckpointTurns turns = node.cores().checkpoints();
@@ -248,7 +249,7 @@ public final class Followers {
         && (beforeSplit
             || shipping.savedStamp() <= restartStamp
             || forHeir
-            || (checkpoints.isWanted()
+            || ((checkpoints.isWanted() || trailsFollower(present))
                 && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
       if (forHeir) {
         headStart.onOrdered(progress.stamp(), now);
@@ -256,6 +257,15 @@ public final class Followers {
       boolean audit = seen.stream().anyMatch(Seen::judges);
       ordering = shard.log(new Command.Checkpoint(beforeSplit || checkpoints.cuts(), audit));
     }
+  }
+
+  /// Whether a follower has a later checkpoint than this owner, as one does that has handed over
+  /// before it could send its own.
+  private boolean trailsFollower(List<Follower> present) {
+    long own = machine.checkpoints().savedStamp();
+    return present.stream()
+        .mapToLong(each -> Report.of(each).savedStamp())
+        .anyMatch(stamp -> stamp > own && stamp <= progress.stamp());
   }
 
   private void compareDigests(RaftGroup group, List<Voter> voters) {

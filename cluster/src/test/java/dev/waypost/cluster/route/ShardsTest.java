@@ -4,6 +4,7 @@ import static dev.waypost.cluster.route.TestShards.FIRST;
 import static dev.waypost.cluster.route.TestShards.IDS;
 import static dev.waypost.cluster.route.TestShards.OPERATOR;
 import static dev.waypost.cluster.route.TestShards.await;
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -121,6 +122,10 @@ class ShardsTest {
 
   @Test
   void aFollowerWithNoRoomStaysAKeeperUntilItHasSome() {
+    // A follower that is placed before the owner would be its heir, which keeps its engine.
+    NodeId owner = cluster.owner(FIRST);
+    List<NodeId> placed = IDS.stream().sorted(comparing(id -> !id.equals(owner))).toList();
+    cluster.control.put(GroupPlacement.TABLE, FIRST, GroupPlacement.ofShard(SlotRange.ALL, placed));
     NodeId standby = judgingStandby();
     HeapPlan heap = cluster.heap(standby);
 
@@ -215,6 +220,23 @@ class ShardsTest {
     await().until(() -> savedStamp(keeper) == savedStamp(standby));
     assertComplete(keeper);
     assertComplete(standby);
+  }
+
+  /// As when an owner has written one and hands over before it has sent that.
+  @Test
+  void anOwnerDoesNotStayOnAnEarlierCheckpointThanItsFollower() {
+    NodeId standby = judgingStandby();
+    checkpointOn(standby);
+    drive(2);
+    long before = savedStamp(standby);
+    await()
+        .until(
+            () -> {
+              group(standby).checkpoint().join();
+              return savedStamp(standby) > before;
+            });
+
+    await().until(() -> IDS.stream().map(this::savedStamp).distinct().count() == 1);
   }
 
   /// Devices of another operator, which make a checkpoint large.
