@@ -42,10 +42,12 @@ final class ArrivalClock {
   private final List<SavedRow> live = new ArrayList<>();
   private final List<SavedRow> others = new ArrayList<>();
   private final long usualMillis;
+  private final Continuity track;
 
   /// @param came positions in order of arrival, each once
   ArrivalClock(List<SavedRow> came) {
     List<SavedRow> timed = came.stream().filter(row -> row.isTimed() && row.hasFix()).toList();
+    track = new Continuity(timed);
     for (int i = 0; i < timed.size(); i++) {
       (isPaced(timed, i) || isPaced(timed, i + 1) ? live : others).add(timed.get(i));
     }
@@ -190,25 +192,44 @@ final class ArrivalClock {
     SavedRow first = chain.getFirst();
     SavedRow last = chain.getLast();
     List<Fit> fits = new ArrayList<>();
-    for (Gap gap : gaps) {
-      LongStream leads =
-          gap.before.keepsPaceWith(gap.after)
-              ? LongStream.of(gap.before.leadMillis())
-              : LongStream.of(gap.before.leadMillis(), gap.after.leadMillis());
-      leads.forEach(
-          lead -> {
-            long since = first.timeMillis() - lead - gap.before.arrivalMillis();
-            long until = gap.after.arrivalMillis() - (last.timeMillis() - lead);
-            if (Math.min(since, until) > usualMillis / 2 && gap.after.number() < first.number()) {
-              int signs =
-                  signs(gap.before, first, since)
-                      + signs(last, gap.after, until)
-                      + (counts(gap, first) ? 1 : 0);
-              fits.add(new Fit(chain, gap, lead, signs));
-            }
-          });
+    List<Gap> filled = gaps.stream().filter(gap -> fills(first, last, gap)).toList();
+    for (Gap gap : filled.isEmpty() ? gaps : filled) {
+      leads(first, last, gap)
+          .forEach(
+              lead -> {
+                long since = first.timeMillis() - lead - gap.before.arrivalMillis();
+                long until = gap.after.arrivalMillis() - (last.timeMillis() - lead);
+                if (Math.min(since, until) > usualMillis / 2
+                    && gap.after.number() < first.number()) {
+                  int signs =
+                      signs(gap.before, first, since)
+                          + signs(last, gap.after, until)
+                          + (counts(gap, first) ? 1 : 0);
+                  fits.add(new Fit(chain, gap, lead, signs));
+                }
+              });
     }
     return fits;
+  }
+
+  /// By which a chain may lie in a gap. Leads also differ because we or a gateway have fallen
+  /// behind, so none moves a chain from where the track goes on through it without a break.
+  private LongStream leads(SavedRow first, SavedRow last, Gap gap) {
+    if (fills(first, last, gap)) {
+      return LongStream.of(gap.before.leadMillis());
+    }
+    boolean cameInItsTurn =
+        gap.before.timeMillis() < gap.after.timeMillis() && track.leads(gap.after, first);
+    if (cameInItsTurn || track.leads(gap.before, gap.after)) {
+      return LongStream.empty();
+    }
+    return gap.before.keepsPaceWith(gap.after)
+        ? LongStream.of(gap.before.leadMillis())
+        : LongStream.of(gap.before.leadMillis(), gap.after.leadMillis());
+  }
+
+  private boolean fills(SavedRow first, SavedRow last, Gap gap) {
+    return track.leads(gap.before, first) && track.leads(last, gap.after);
   }
 
   private static boolean counts(Gap gap, SavedRow row) {

@@ -18,19 +18,18 @@ final class Contradictions {
   private static final int DRIFT_PARTS = 100;
 
   /// In order of time, each once.
-  private final List<SavedRow> rows = new ArrayList<>();
+  private final List<SavedRow> rows;
+
+  private final Continuity track;
 
   private final List<Fault> found = new ArrayList<>();
 
-  /// @param sorted by time
-  Contradictions(List<SavedRow> sorted) {
-    for (SavedRow row : sorted) {
-      SavedRow last = rows.isEmpty() ? null : rows.getLast();
-      if (row.hasFix() && (last == null || !row.isCopyOf(last) || !row.hasPlaceOf(last))) {
-        if (last != null && !leadsUpTo(last, row)) {
-          add(last, row);
-        }
-        rows.add(row);
+  Contradictions(List<SavedRow> positions) {
+    track = new Continuity(positions);
+    rows = track.rows();
+    for (int i = 1; i < rows.size(); i++) {
+      if (!leadsUpTo(rows.get(i - 1), rows.get(i)) && !goesOnTo(i)) {
+        add(rows.get(i - 1), rows.get(i));
       }
     }
     int[] came = SavedRow.orderOfArrival(rows);
@@ -58,6 +57,13 @@ final class Contradictions {
             : last.seq() < row.seq());
   }
 
+  /// A glitch or a counter's restart is no break, but a new `epoch` is the sender's own word.
+  private boolean goesOnTo(int at) {
+    SavedRow last = rows.get(at - 1);
+    SavedRow row = rows.get(at);
+    return last.position().epoch() == row.position().epoch() && track.leads(last, row);
+  }
+
   /// No gap vouches for positions that are timed before the first to come. A counter does, and with
   /// none their coming together.
   private boolean isLedUpTo(int first) {
@@ -77,7 +83,8 @@ final class Contradictions {
             && !areMerelyLate(came[first], came[end - 1], end - first, newest)) {
           SavedRow start = rows.get(came[first]);
           if (lastLive != null
-              && Math.abs(start.leadMillis() - lastLive.leadMillis()) > 2 * JITTER_MILLIS) {
+              && Math.abs(start.leadMillis() - lastLive.leadMillis()) > 2 * JITTER_MILLIS
+              && !track.leads(lastLive, start)) {
             add(lastLive, start);
           }
           lastLive = rows.get(came[end - 1]);
@@ -104,6 +111,7 @@ final class Contradictions {
         newest = came[i];
       } else if (row.seq() == ABSENT
           && bestLeadFrom[i] < rows.get(newest).leadMillis() - Limits.CLOCK_TOLERANCE_MILLIS
+          && !(came[i] > came[0] && goesOnTo(came[i]) && track.leads(row, rows.get(newest)))
           && came.length - i >= Limits.RESET_POSITIONS
           && !row.cameWith(rows.get(came[came.length - 1]))) {
         add(row, rows.get(newest));

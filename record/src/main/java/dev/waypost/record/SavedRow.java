@@ -13,6 +13,7 @@ import dev.waypost.model.Provision;
 import dev.waypost.model.Rules;
 import dev.waypost.store.Selection;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -37,6 +38,12 @@ record SavedRow(
 
   /// By which the way here may vary for positions that come in time.
   static final long JITTER_MILLIS = 2_000;
+
+  static final Comparator<SavedRow> AS_TAKEN =
+      Comparator.comparingLong(SavedRow::timeMillis)
+          .thenComparingLong(SavedRow::seq)
+          .thenComparing(row -> !row.hasFix())
+          .thenComparingInt(SavedRow::number);
 
   private static final double NOISE_METERS = 30;
   private static final double FASTEST_MPS = 60;

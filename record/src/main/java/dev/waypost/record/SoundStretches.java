@@ -15,12 +15,6 @@ final class SoundStretches {
   /// So few positions between two faults are taken to be part of one.
   private static final int FEWEST_BETWEEN = 16;
 
-  private static final Comparator<SavedRow> AS_TAKEN =
-      Comparator.comparingLong(SavedRow::timeMillis)
-          .thenComparingLong(SavedRow::seq)
-          .thenComparing(row -> !row.hasFix())
-          .thenComparingInt(SavedRow::number);
-
   private SoundStretches() {}
 
   /// In order. There is one more than there are faults, so the first or the last may be empty.
@@ -80,7 +74,7 @@ final class SoundStretches {
 
   private static List<SavedRow> sorted(List<SavedRow> rows) {
     List<SavedRow> sorted = new ArrayList<>(rows);
-    sorted.sort(AS_TAKEN);
+    sorted.sort(SavedRow.AS_TAKEN);
     for (int first = 0, end = 1; end <= sorted.size(); end++) {
       if (end == sorted.size() || sorted.get(end).timeMillis() > sorted.get(first).timeMillis()) {
         if (first > 0 && sorted.get(first).seq() < sorted.get(first - 1).seq()) {
