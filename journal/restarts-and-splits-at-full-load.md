@@ -43,7 +43,7 @@ The return, the restart and the split all miss their targets. In the second `gro
 | Later: the witness was still writing that segment when the split came | The owner waits up to 4 s for it |
 | Later: after the restart half of the acknowledgements took 23 s, and the slowest 29.5 | What queued during an outage of over 3 s leaves oldest first |
 
-The 10 s between the slowest acknowledgement and the slowest alert have [a cause](bugs/outage-is-stood-for-twice.md), and no fix yet.
+The 10 s between the slowest acknowledgement and the slowest alert have [a cause](bugs/outage-is-stood-for-twice.md), which 0.7.0 removes.
 
 ## The last build, beside 0.5.0
 

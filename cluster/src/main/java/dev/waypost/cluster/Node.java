@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
   private Node(DataFolder folder, NodeConfig config, Parts parts)
       throws IOException, InterruptedException {
     this.parts = parts;
+    long startedNanos = System.nanoTime();
     try (Holding _ = Holding.begin(config.restore(), folder.state())) {
       foothold = Foothold.gain(folder, config, parts);
       shares = Shares.of(control());
@@ -151,7 +152,7 @@ public final class Node implements AutoCloseable {
                 archive,
                 erasedZones,
                 foothold.control().newErasure()));
-    shards.start();
+    shards.start(startedNanos);
     var unconfirmed = foothold.doubts().add(Doubt.HISTORY, new UnconfirmedHistory(stateFolder()));
     parts.add(
         new Chore(

@@ -11,7 +11,12 @@ import java.time.Duration;
 /// The clock never catches up by running faster, since a source that we kept waiting may have a
 /// queue of its own to work off. Its lag is forgiven instead, down to half as much again as the
 /// delay. That margin keeps a delay that wavers from being counted again and again, as does the
-/// memory of one that keeps coming back. Times are by [System#nanoTime].
+/// memory of one that keeps coming back.
+///
+/// A new owner's clock may have [stood already][#afterOutage]. That part of its lag counts only
+/// against the ages that senders state, since no other delay includes the outage.
+///
+/// Times are by [System#nanoTime].
 final class DelayTrail {
   private static final double MARGIN = 1.5;
 
@@ -20,7 +25,24 @@ final class DelayTrail {
 
   private static final Duration LONGEST_MEMORY = Duration.ofSeconds(30);
 
+  /// @param statedNanos the greatest age that senders' own batches show
+  /// @param otherNanos the longest delay of any other kind
+  record Lateness(long statedNanos, long otherNanos) {
+    static final Lateness NONE = new Lateness(0, 0);
+
+    long nanos() {
+      return Math.max(statedNanos, otherNanos);
+    }
+
+    Lateness orLonger(Lateness other) {
+      return new Lateness(
+          Math.max(statedNanos, other.statedNanos), Math.max(otherNanos, other.otherNanos));
+    }
+  }
+
   private long lagNanos;
+  private long outageNanos;
+  private boolean awaitsRows;
   private long delayNanos;
   private boolean rising;
   private boolean stood;
@@ -34,13 +56,49 @@ final class DelayTrail {
     usualUntilNanos = nowNanos;
   }
 
+  /// The clock stood for so long before this owner began. That is not forgiven until some rows have
+  /// shown their age, or none are expected any more.
+  void afterOutage(long nanos) {
+    outageNanos = nanos;
+    awaitsRows = true;
+  }
+
+  /// The newest rows that have been logged are this old.
+  void onRows(long ageNanos) {
+    if (awaitsRows && ageNanos < Holdup.LONGEST.toNanos()) {
+      awaitsRows = false;
+      forgiveOutage(ageNanos);
+    }
+  }
+
+  void onOutageOver() {
+    awaitsRows = false;
+  }
+
+  private void forgiveOutage(long ageNanos) {
+    long allowedNanos = ageNanos > PROMPT.toNanos() ? (long) (MARGIN * ageNanos) : 0;
+    outageNanos = Math.clamp(allowedNanos - lagNanos, 0, outageNanos);
+  }
+
   long lagNanos() {
-    return lagNanos;
+    return lagNanos + outageNanos;
+  }
+
+  /// Whether a delay needs more of a stand than this clock makes for its own.
+  boolean fallsShortOf(Lateness late, Lateness own) {
+    return standFor(late) > Math.max(standFor(own), PROMPT.toNanos())
+        || late.nanos() > Math.max(own.nanos(), PROMPT.toNanos());
+  }
+
+  private long standFor(Lateness late) {
+    return Math.max(late.statedNanos() - outageNanos, late.otherNanos());
   }
 
   /// Whether it has nothing left to remember.
   boolean isCalm(long nowNanos) {
-    return delayNanos <= PROMPT.toNanos() && nowNanos - peakedNanos > LONGEST_MEMORY.toNanos();
+    return outageNanos == 0
+        && delayNanos <= PROMPT.toNanos()
+        && nowNanos - peakedNanos > LONGEST_MEMORY.toNanos();
   }
 
   /// Whether the clock stands for a delay that is longer than this.
@@ -49,18 +107,31 @@ final class DelayTrail {
   }
 
   /// Returns how much of a step counts against waits, which is `mostNanos` at most.
-  long advance(long newDelayNanos, long stepNanos, long mostNanos, long nowNanos) {
-    watchPeaks(Math.min(newDelayNanos, Holdup.LONGEST.toNanos()), nowNanos);
-    long owedNanos = delayNanos > PROMPT.toNanos() ? delayNanos - lagNanos : 0;
+  long advance(Lateness late, long stepNanos, long mostNanos, long nowNanos) {
+    watchPeaks(Math.min(late.nanos(), Holdup.LONGEST.toNanos()), nowNanos);
+    long owedNanos =
+        Math.max(owed(late.statedNanos(), lagNanos()), owed(late.otherNanos(), lagNanos));
     stood = 2 * owedNanos > stepNanos;
     long countNanos = Math.min(mostNanos, stepNanos - Math.clamp(owedNanos, 0, stepNanos));
     long expectedNanos = Math.max(delayNanos, nowNanos - usualUntilNanos < 0 ? usualNanos : 0);
     long allowedNanos = (long) (MARGIN * expectedNanos);
+    long trueLagNanos = lagNanos() + stepNanos - countNanos;
     lagNanos =
         allowedNanos <= PROMPT.toNanos()
             ? 0
             : Math.min(lagNanos + stepNanos - countNanos, allowedNanos);
+    if (awaitsRows) {
+      outageNanos = trueLagNanos - lagNanos;
+    } else {
+      forgiveOutage(late.statedNanos());
+    }
     return countNanos;
+  }
+
+  private static long owed(long delayNanos, long lagNanos) {
+    return delayNanos > PROMPT.toNanos()
+        ? Math.min(delayNanos, Holdup.LONGEST.toNanos()) - lagNanos
+        : 0;
   }
 
   private void watchPeaks(long newDelayNanos, long nowNanos) {

@@ -22,9 +22,16 @@ public final class OutageWatch {
   /// No client gives up on a node that hangs for less.
   private static final Duration HICCUP = Duration.ofMillis(1_200);
 
+  /// From when until when a shard was seen to have no owner.
+  private record Spell(long fromNanos, long toNanos) {}
+
   private final NodeId self;
   private final Gossip gossip;
   private final Map<String, Long> ownerlessSinceNanos = new HashMap<>();
+
+  /// These outlast a leader that only hands over.
+  private final Map<String, Spell> spells = new ConcurrentHashMap<>();
+
   private final Set<String> restarted = ConcurrentHashMap.newKeySet();
   private @Nullable Long lookedNanos;
 
@@ -43,8 +50,15 @@ public final class OutageWatch {
   }
 
   /// These shards were on disk when this node started, so they may have been down for long.
-  public void onRestart(Collection<String> groups) {
+  public void onRestart(Collection<String> groups, long startedNanos) {
     restarted.addAll(groups);
+    groups.forEach(group -> spells.put(group, new Spell(startedNanos, startedNanos)));
+  }
+
+  /// For how long a shard has had no lasting owner, as far as this node has seen.
+  public Duration seenOutFor(String group, long nowNanos) {
+    Spell spell = spells.get(group);
+    return spell == null ? Duration.ZERO : Duration.ofNanos(nowNanos - spell.fromNanos());
   }
 
   /// This node begins to own a shard whose last entry is so old. If the shard has had no other
@@ -75,9 +89,13 @@ public final class OutageWatch {
         if (restarted.remove(name) && leader.equals(self)) {
           report(Holdup.GRACE, nowNanos);
         }
+        spells.computeIfPresent(
+            name, (_, spell) -> nowNanos - spell.toNanos() > Holdup.GRACE.toNanos() ? null : spell);
       } else if (group.voters().contains(self)) {
         long since = before.getOrDefault(name, nowNanos);
         ownerlessSinceNanos.put(name, since);
+        spells.merge(
+            name, new Spell(since, nowNanos), (old, _) -> new Spell(old.fromNanos(), nowNanos));
         long outNanos = nowNanos - since;
         if (outNanos > Holdup.PROMPT.toNanos() && outNanos < Holdup.LONGEST.toNanos()) {
           report(outNanos > Holdup.GRACE.toNanos() ? Holdup.GRACE : Holdup.BRIEF, nowNanos);

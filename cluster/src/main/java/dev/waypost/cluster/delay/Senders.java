@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -351,7 +352,8 @@ public final class Senders {
   }
 
   /// What holds up this shard's operators: those of the nodes' `reports` that concern them, and the
-  /// senders that are behind. Each names an operator, everyone or the [#CROWD].
+  /// senders that are behind. Each names an operator, everyone or the [#CROWD]. Those of
+  /// [Kind#BEHIND] are of senders whose own batches show their age.
   ///
   /// @param outage whether some node may be unable to report, so that a late sender stays late
   synchronized List<Holdup> holdups(List<Holdup> reports, boolean outage, long nowNanos) {
@@ -376,7 +378,8 @@ public final class Senders {
         found.add(report);
       }
       for (Sender gateway : gatewaysOf(report, nowNanos)) {
-        holdUp(gateway, report.kind(), report.delayNanos(), found, nowNanos);
+        Kind kind = report.kind() == Kind.LATE && isSeenLive(gateway) ? Kind.BEHIND : report.kind();
+        holdUp(gateway, kind, report.delayNanos(), found, nowNanos);
       }
     }
     busy.removeIf(
@@ -406,9 +409,9 @@ public final class Senders {
     for (Sender sender : busy) {
       long delayNanos = nowNanos - sender.loggedUpToNanos;
       if (manyLate && sender.isLateGateway(nowNanos)) {
-        found.add(new Holdup(Kind.LATE, EVERYONE, delayNanos, nowNanos));
+        found.add(new Holdup(Kind.BEHIND, EVERYONE, delayNanos, nowNanos));
       } else if (isSeenLive(sender)) {
-        holdUp(sender, Kind.LATE, delayNanos, found, nowNanos);
+        holdUp(sender, Kind.BEHIND, delayNanos, found, nowNanos);
       } else if (delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
         holdUp(sender, Kind.BACKLOG, 0, found, nowNanos);
       }
@@ -429,9 +432,18 @@ public final class Senders {
     if (known.isEmpty() || known.size() > Holdup.MOST_NAMED) {
       return Set.of(EVERYONE);
     }
+    return carriedBy(sender -> isUnheard(sender, nowNanos), nowNanos);
+  }
+
+  /// The operators of the senders that state their rows' age.
+  synchronized Set<String> carriedByNamed(long nowNanos) {
+    return carriedBy(Sender::isNamed, nowNanos);
+  }
+
+  private Set<String> carriedBy(Predicate<Sender> some, long nowNanos) {
     List<Holdup> found = new ArrayList<>();
     for (Sender sender : known.values()) {
-      if (isUnheard(sender, nowNanos)) {
+      if (some.test(sender)) {
         holdUp(sender, Kind.OUTAGE, 0, found, nowNanos);
       }
     }
@@ -495,7 +507,9 @@ public final class Senders {
   }
 
   private void holdUp(Sender sender, Kind kind, long delayNanos, List<Holdup> to, long nowNanos) {
-    if (kind == Kind.LATE && delayNanos <= PROMPT.toNanos() && sender.isGateway()) {
+    if ((kind == Kind.LATE || kind == Kind.BEHIND)
+        && delayNanos <= PROMPT.toNanos()
+        && sender.isGateway()) {
       return;
     }
     if (sender.mayCarryAny()) {

@@ -5,6 +5,7 @@ import static dev.waypost.engine.tick.Tick.EVERYONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.delay.DelayTrail.Lateness;
 import dev.waypost.cluster.shard.WaitTime;
 import dev.waypost.engine.tick.Delay;
 import java.time.Duration;
@@ -62,6 +63,23 @@ public final class WaitClock {
     outageEndNanos = nowNanos + Holdup.BRIEF.toNanos();
   }
 
+  /// No time has counted against waits for so long, since the shard had no owner. Senders that
+  /// state their rows' age come back with rows as old, and are not stood for a second time. To be
+  /// called before the first entry.
+  public void afterOutage(Duration lasted, long nowNanos) {
+    for (String name : senders.carriedByNamed(nowNanos)) {
+      if (name.equals(EVERYONE)) {
+        common.afterOutage(lasted.toNanos());
+      } else if (hasRoomFor(name)) {
+        trails.computeIfAbsent(name, _ -> new DelayTrail(nowNanos)).afterOutage(lasted.toNanos());
+      }
+    }
+  }
+
+  private boolean hasRoomFor(String name) {
+    return trails.size() < Holdup.MOST_NAMED || name.equals(CROWD);
+  }
+
   /// Senders that we do not hear from may be kept from this shard, for this long from now.
   public void onOutage(Duration lasts, long nowNanos) {
     outageEndNanos = nowNanos + Math.max(outageEndNanos - nowNanos, lasts.toNanos());
@@ -93,7 +111,7 @@ public final class WaitClock {
     Set<String> stopped = new HashSet<>();
     Set<String> limited = new HashSet<>();
     Map<String, Long> turnedAway = new HashMap<>();
-    Map<String, Long> delays = new HashMap<>();
+    Map<String, Lateness> delays = new HashMap<>();
     long unsureNanos = 0;
     boolean frozen = stepNanos > OutageWatch.FROZEN.toNanos();
     List<Holdup> reports = new ArrayList<>(holdupsAt.apply(nowNanos));
@@ -105,7 +123,12 @@ public final class WaitClock {
         case OUTAGE, GATHERING -> {}
         case UNSURE -> unsureNanos = Math.max(unsureNanos, holdup.delayNanos());
         case REFUSED -> stopped.add(holdup.operator());
-        case LATE, BEHIND -> delays.merge(holdup.operator(), holdup.delayNanos(), Math::max);
+        case LATE ->
+            delays.merge(
+                holdup.operator(), new Lateness(0, holdup.delayNanos()), Lateness::orLonger);
+        case BEHIND ->
+            delays.merge(
+                holdup.operator(), new Lateness(holdup.delayNanos(), 0), Lateness::orLonger);
         case BACKLOG -> backlogPaused.add(holdup.operator());
         case TURNED_AWAY -> turnedAway.merge(holdup.operator(), holdup.delayNanos(), Math::max);
         case LIMITED -> {
@@ -121,9 +144,12 @@ public final class WaitClock {
     Set<String> unheard = outage || unsureNanos > 0 ? senders.unheard(nowNanos) : Set.of();
     if (outage) {
       stopped.addAll(unheard);
+    } else {
+      common.onOutageOver();
+      trails.values().forEach(DelayTrail::onOutageOver);
     }
     for (String operator : unheard) {
-      delays.merge(operator, unsureNanos, Math::max);
+      delays.merge(operator, new Lateness(0, unsureNanos), Lateness::orLonger);
     }
     if (frozen) {
       onOutage(OutageWatch.recoveryAfter(stepNanos), nowNanos);
@@ -152,17 +178,18 @@ public final class WaitClock {
         .toList();
   }
 
-  private void count(Set<String> stopped, Map<String, Long> delays, long stepNanos, long nowNanos) {
-    long everyones = delays.getOrDefault(EVERYONE, 0L);
+  private void count(
+      Set<String> stopped, Map<String, Lateness> delays, long stepNanos, long nowNanos) {
+    Lateness everyones = delays.getOrDefault(EVERYONE, Lateness.NONE);
     for (var delay : delays.entrySet()) {
       String operator = delay.getKey();
-      if (delay.getValue() > Math.max(everyones, Holdup.PROMPT.toNanos())
+      if (common.fallsShortOf(delay.getValue(), everyones)
           && !operator.equals(EVERYONE)
           && !trails.containsKey(operator)) {
-        if (trails.size() < Holdup.MOST_NAMED || operator.equals(CROWD)) {
+        if (hasRoomFor(operator)) {
           trails.put(operator, new DelayTrail(nowNanos));
         } else {
-          everyones = delay.getValue();
+          everyones = everyones.orLonger(delay.getValue());
         }
       }
     }
@@ -178,7 +205,8 @@ public final class WaitClock {
         (operator, trail) -> {
           long mostNanos = stopped.contains(operator) ? 0 : commonNanos;
           long own =
-              trail.advance(delays.getOrDefault(operator, 0L), stepNanos, mostNanos, nowNanos);
+              trail.advance(
+                  delays.getOrDefault(operator, Lateness.NONE), stepNanos, mostNanos, nowNanos);
           stoodNanos.merge(operator, commonNanos - own, Long::sum);
         });
     trails.values().removeIf(trail -> trail.isCalm(nowNanos));
@@ -203,6 +231,8 @@ public final class WaitClock {
         });
     Map<String, Long> newest = senders.newestNanos(lagging, nowNanos);
     ToLongFunction<String> ageNanos = name -> nowNanos - newest.getOrDefault(name, nowNanos);
+    common.onRows(ageNanos.applyAsLong(EVERYONE));
+    trails.forEach((operator, trail) -> trail.onRows(ageNanos.applyAsLong(operator)));
     delays.put(EVERYONE, delay(0, common.lagNanos(), ageNanos.applyAsLong(EVERYONE)));
     for (String operator :
         Stream.concat(trails.keySet().stream(), stoodNanos.keySet().stream()).toList()) {

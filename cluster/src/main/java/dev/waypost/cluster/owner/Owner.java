@@ -137,6 +137,8 @@ public final class Owner implements Ownership {
       var _ = refusals.look(Set.of(Tick.EVERYONE));
       Duration counted = Duration.ofMillis(Math.min(outMillis, Holdup.LONGEST.toMillis()));
       owners.outages().onOwning(shard.group(), counted, System.nanoTime());
+      Duration seen = owners.outages().seenOutFor(shard.group(), System.nanoTime());
+      scheduler.afterOutage(seen.compareTo(counted) < 0 ? seen : counted, System.nanoTime());
     }
     allowances = new Allowances(node.catalog().zones(), owners.verdicts(), System.nanoTime());
     thread = Thread.ofPlatform().daemon().name(shard.group() + "-owner").unstarted(this::run);

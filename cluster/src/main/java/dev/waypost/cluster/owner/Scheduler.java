@@ -159,6 +159,11 @@ public final class Scheduler {
     inFlightMillis.remove();
   }
 
+  /// See [WaitClock#afterOutage].
+  void afterOutage(Duration lasted, long nowNanos) {
+    waits.afterOutage(lasted, nowNanos);
+  }
+
   /// Senders may be kept from this shard, for this long from now.
   void onOutage(Duration lasts, long nowNanos) {
     waits.onOutage(lasts, nowNanos);

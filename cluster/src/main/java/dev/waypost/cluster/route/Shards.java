@@ -175,7 +175,9 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
   }
 
   /// Opens the replicas that are on disk, side by side.
-  public void start() throws IOException {
+  ///
+  /// @param startedNanos when the node began to start, by [System#nanoTime]
+  public void start(long startedNanos) throws IOException {
     housekeeping.add(
         new Chore(
             "look after relayed batches", HOUSEKEEPING, () -> relay.keepHouse(System.nanoTime())));
@@ -206,7 +208,7 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     housekeeping.add(new Chore("free spilled files", Duration.ofMinutes(1), node.disk()::reclaim));
     missedSplits.deleteUnfinished();
     List<String> stored = raft.stored().stream().filter(GroupPlacement::isShard).toList();
-    owners.outages().onRestart(stored);
+    owners.outages().onRestart(stored, startedNanos);
     stored.stream()
         .map(group -> CompletableFuture.runAsync(() -> open(group), opening))
         .toList()

@@ -10,6 +10,7 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.testing.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -96,11 +97,9 @@ class WaitClockTest {
   /// All nodes were down for 16 s. The gateway then sends two seconds of its rows in each, so what
   /// it had within a wait's 3 s is saved after 1.5.
   @Test
-  @KnownBug("outage-is-stood-for-twice")
   void aWaitThatAnOutageInterruptedEndsThreeSecondsAfterIt() {
     run(1_000, () -> send(GATEWAY, "a", 0));
-    nowMillis += 16_000;
-    failOver();
+    comeBackAfter(16_000);
     long backAt = nowMillis;
     Runnable catchUp = () -> send(GATEWAY, "a", Math.max(0, 16_000 - (nowMillis - backAt)));
 
@@ -109,6 +108,75 @@ class WaitClockTest {
     }
 
     assertThat(nowMillis - backAt).isLessThanOrEqualTo(3_500);
+  }
+
+  @Test
+  void soItDoesForTheOperatorsOfWideGatewaysThatComeBackOneByOne() {
+    byte[] rows = rowsOf("many", 3_000);
+    List.of(GATEWAY, 8L).forEach(id -> carry(id, rows, false, 0));
+    comeBackAfter(16_000);
+    long outAt = nowMillis - 16_000;
+
+    assertThat(counted("many7", run(1_000, () -> {}))).isZero();
+    Runnable one = () -> carry(GATEWAY, rows, false, nowMillis - outAt);
+    assertThat(counted("many7", run(1_000, one))).isZero();
+    Runnable both =
+        () -> {
+          List.of(GATEWAY, 8L).forEach(id -> carry(id, rows, false, 18_000));
+          report(Kind.LATE, GATEWAY, 3_000);
+        };
+    assertThat(counted("many7", run(3_000, both))).isEqualTo(3_000);
+  }
+
+  /// An edit that it notes must wait for the positions that are still at the senders.
+  @Test
+  void theFirstEntryAfterAnOutageHasItAsTheLagOfTheNamedSendersOperators() {
+    send(GATEWAY, "named", 0);
+    send(HTTP, "http", 0);
+    comeBackAfter(16_000);
+
+    WaitTime first = clock.take(nowMillis * MILLI);
+
+    assertThat(delayOf("named", first)).isEqualTo(new Delay(0, 16_000, 0));
+    assertThat(delayOf("http", first)).isEqualTo(Delay.NONE);
+  }
+
+  @Test
+  void freshRowsAfterAnOutageWaitNoLongerForIt() {
+    send(GATEWAY, "a", 0);
+    comeBackAfter(16_000);
+
+    assertThat(lead("a", run(100, () -> send(HTTP, "a", 0)))).isZero();
+  }
+
+  @Test
+  void theOutageIsForgottenIfNoSenderComesBack() {
+    send(GATEWAY, "a", 0);
+    comeBackAfter(16_000);
+
+    assertThat(delayOf("a", run(3_500, () -> {})).lagMillis()).isZero();
+  }
+
+  /// A request that a node has held for 5 s may have waited out the outage before that.
+  @Test
+  void aDelayThatNoSenderStatesComesOnTopOfTheOutage() {
+    send(GATEWAY, "a", 0);
+    comeBackAfter(16_000);
+    Runnable both =
+        () -> {
+          send(GATEWAY, "a", 16_000);
+          report(Kind.LATE, "a", 5_000, 400);
+        };
+
+    assertThat(counted("a", run(8_000, both))).isEqualTo(3_000);
+  }
+
+  @Test
+  void soDoesAllThatASenderWasLateBeforeIt() {
+    send(GATEWAY, "a", 0);
+    comeBackAfter(16_000);
+
+    assertThat(counted("a", run(8_000, () -> send(GATEWAY, "a", 21_000)))).isEqualTo(3_000);
   }
 
   /// A node that is cut off, and not dead, is reported as an outage for 15 s.
@@ -569,6 +637,13 @@ class WaitClockTest {
   private void report(Kind kind, long gateway, long delayMillis) {
     long untilNanos = (nowMillis + 400) * MILLI;
     holdups.add(List.of(new Holdup(kind, EVERYONE, gateway, delayMillis * MILLI, untilNanos)));
+  }
+
+  private void comeBackAfter(long outMillis) {
+    nowMillis += outMillis;
+    failOver();
+    report(Kind.OUTAGE, EVERYONE, 0, 3_001);
+    clock.afterOutage(Duration.ofMillis(outMillis), nowMillis * MILLI);
   }
 
   private void failOver() {

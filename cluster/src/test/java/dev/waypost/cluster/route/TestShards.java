@@ -154,7 +154,7 @@ final class TestShards implements AutoCloseable {
     Shards shards =
         new Shards(
             diskOf(id, folder), raft, peers, control, zones(id), verdicts, heap(id), metrics);
-    shards.start();
+    shards.start(System.nanoTime());
     Node node = new Node(peers, raft, shards, metrics);
     nodes.put(id, node);
     return node;
