@@ -9,11 +9,14 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
 /// The start of a shard's save, which the engine's state follows. Unlike a checkpoint, a save
@@ -38,11 +41,50 @@ record Save(LogTally ledger, Map<String, byte[]> notes, List<Finding> findings) 
     }
   }
 
-  /// Takes the checkpoint's state through the entries in between, without judging them. Returns the
-  /// state that replaces it, which has no engine yet. If this throws, neither can be used.
+  /// Loads the engine's state, which follows a save's start.
+  interface Loader {
+    Judging load() throws IOException;
+  }
+
+  /// Takes the checkpoint's state through the entries in between, without judging them, while this
+  /// thread loads the engine. Each takes a cold node seconds. Returns the state that replaces the
+  /// checkpoint's. If this throws, neither can be used.
   ///
   /// @param onUnpacked see [Checkpoints#onUnpacked]
-  ShardState bringUp(ShardState state, Machine.Entries entries, IntConsumer onUnpacked)
+  ShardState bringUp(
+      ShardState state,
+      Machine.Entries entries,
+      IntConsumer onUnpacked,
+      Loader engine,
+      Executor thread)
+      throws IOException {
+    CompletableFuture<Void> stored =
+        CompletableFuture.runAsync(
+            () -> {
+              synchronized (state) {
+                try {
+                  store(state, entries, onUnpacked);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              }
+            },
+            thread);
+    Judging loaded;
+    try {
+      loaded = engine.load();
+    } finally {
+      stored.exceptionally(_ -> null).join();
+    }
+    if (stored.isCompletedExceptionally()) {
+      throw new IOException(stored.exceptionNow());
+    }
+    synchronized (state) {
+      return state.withNotes(notes, findings, loaded);
+    }
+  }
+
+  private void store(ShardState state, Machine.Entries entries, IntConsumer onUnpacked)
       throws IOException {
     Iterator<Finding> left = findings.iterator();
     var packing = new EntryPacking();
@@ -58,7 +100,6 @@ record Save(LogTally ledger, Map<String, byte[]> notes, List<Finding> findings) 
     if (left.hasNext() || !state.ledger().equals(ledger)) {
       throw new IOException("the save ends at " + ledger + ", and the log at " + state.ledger());
     }
-    return state.withNotes(notes, findings);
   }
 
   void writeTo(OutputStream out) throws IOException {

@@ -240,7 +240,15 @@ public final class ShardMachine implements Machine {
   public void resume(InputStream checkpoint) throws IOException {
     Preamble.skip(checkpoint);
     checkpoints.startOver();
-    loadEngine(running().state(), checkpoint);
+    ShardState state = running().state();
+    Inheritance slices = inheritance;
+    inheritance = null;
+    if (slices == null || !state.inherit(slices)) {
+      try (var _ = turnToLoad()) {
+        state.loadEngine(checkpoint);
+      }
+    }
+    onLoaded(state);
     weigh();
   }
 
@@ -248,34 +256,45 @@ public final class ShardMachine implements Machine {
   public void resumeFrom(InputStream in, Entries entries) throws IOException {
     Save save = Save.readFrom(in);
     awaitCatalog(save.ledger().catalogVersion());
-    ShardState state = running().state();
+    ShardState before = running().state();
     checkpoints.startOver();
-    synchronized (state) {
-      state = save.bringUp(state, entries, checkpoints::onUnpacked);
-    }
-    loadEngine(state, in);
+    inheritance = null;
+    Save.Loader engine =
+        () -> {
+          try (var _ = turnToLoad()) {
+            return before.engineAt(save.ledger(), in);
+          }
+        };
+    ShardState state =
+        save.bringUp(
+            before,
+            entries,
+            checkpoints::onUnpacked,
+            engine,
+            Thread.ofPlatform().daemon().name(name + "-history")::start);
+    onLoaded(state);
     shard = new Shard(name, state);
     weigh();
     node.onChange().run();
     node.metrics().resumed.increment();
   }
 
-  private void loadEngine(ShardState state, InputStream in) throws IOException {
-    Inheritance slices = inheritance;
-    inheritance = null;
-    if (slices == null || !state.inherit(slices)) {
-      node.roles()
-          .room()
-          .awaitErrand(
-              node.roles().expectedBytes(running()),
-              () -> judges || role() != Cores.Role.FOLLOWER || stopping.isDone(),
-              () -> isLoading = true);
-      try (var _ = node.cores().turnToLoad(this::role)) {
-        state.loadEngine(in);
-      } finally {
-        isLoading = false;
-      }
-    }
+  /// Waits for the memory and the cores to load an engine.
+  private Cores.Turn turnToLoad() {
+    node.roles()
+        .room()
+        .awaitErrand(
+            node.roles().expectedBytes(running()),
+            () -> judges || role() != Cores.Role.FOLLOWER || stopping.isDone(),
+            () -> isLoading = true);
+    Cores.Turn turn = node.cores().turnToLoad(this::role);
+    return () -> {
+      turn.close();
+      isLoading = false;
+    };
+  }
+
+  private void onLoaded(ShardState state) {
     saves.startOver();
     gauges.onLoaded(state);
   }

@@ -278,9 +278,17 @@ public final class ShardState {
     var _ = finish(stamp, entry);
   }
 
-  /// The state that takes this one's place. It has no engine until [#loadEngine].
-  ShardState withNotes(Map<String, byte[]> saved, List<Finding> found) throws IOException {
-    var next = new ShardState(ledger, saved, history, generations, judging::anew);
+  /// Loads the engine of a later state. That needs no monitor, and changes nothing here.
+  Judging engineAt(LogTally later, InputStream engineState) throws IOException {
+    Judging loaded = judging.anew(generations.zonesAt(later.catalogVersion()));
+    loaded.load(engineState, later.slots());
+    return loaded;
+  }
+
+  /// The state that takes this one's place.
+  ShardState withNotes(Map<String, byte[]> saved, List<Finding> found, Judging engine)
+      throws IOException {
+    var next = new ShardState(ledger, saved, history, generations, _ -> engine);
     next.hindrances.goOnFrom(hindrances);
     found.forEach(next.findings::add);
     return next;

@@ -110,6 +110,33 @@ class SaveTest {
   }
 
   @Test
+  void theEngineIsLoadedWhileTheLogIsRead() throws IOException {
+    var random = new Random(1);
+    ShardState judging = open("judging", bytesOf(empty()::writeTo));
+    play(judging, 1, random);
+    ShardState before = open("judging", bytesOf(judging.capture()::writeTo));
+    log.clear();
+    play(judging, 5, random);
+    var in =
+        new ByteArrayInputStream(
+            bytesOf(saves.capture(judging, before.ledger().stamp()).orElseThrow()));
+    Save save = Save.readFrom(in);
+    List<Runnable> reading = new ArrayList<>();
+    Save.Loader engine =
+        () -> {
+          Judging loaded = before.engineAt(save.ledger(), in);
+          assertThat(before.ledger()).isNotEqualTo(save.ledger());
+          reading.getFirst().run();
+          return loaded;
+        };
+
+    ShardState resumed = save.bringUp(before, this::readLog, _ -> {}, engine, reading::add);
+
+    assertThat(resumed.ledger()).isEqualTo(judging.ledger());
+    assertThat(resumed.engine().digest()).isEqualTo(judging.engine().digest());
+  }
+
+  @Test
   void thereIsNoneAcrossAnEntryThatOnlyAnEngineCanStore() throws IOException {
     ShardState state = open("judging", bytesOf(empty()::writeTo));
     play(state, 5, new Random(1)); // The first makes the engine.
@@ -225,15 +252,19 @@ class SaveTest {
 
   private ShardState resume(ShardState atCheckpoint, byte[] save) throws IOException {
     InputStream in = new ByteArrayInputStream(save);
-    Machine.Entries entries =
-        reader -> {
-          for (byte[] entry : log) {
-            reader.read(ByteBuffer.wrap(entry));
-          }
-        };
-    ShardState state = Save.readFrom(in).bringUp(atCheckpoint, entries, _ -> {});
-    state.loadEngine(in);
-    return state;
+    Save head = Save.readFrom(in);
+    return head.bringUp(
+        atCheckpoint,
+        this::readLog,
+        _ -> {},
+        () -> atCheckpoint.engineAt(head.ledger(), in),
+        Thread::startVirtualThread);
+  }
+
+  private void readLog(Machine.Entries.Reader reader) throws IOException {
+    for (byte[] entry : log) {
+      reader.read(ByteBuffer.wrap(entry));
+    }
   }
 
   private ShardState open(String name, byte[] checkpoint) throws IOException {
