@@ -64,40 +64,59 @@ public final class Generations implements Closeable {
   /// @param memoryBytes as for one [ZoneStore]. All generations share it
   public static Generations open(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
-    return open(folder, memoryBytes, options, 0);
+    return load(folder, memoryBytes, options).open(0);
   }
 
-  /// The same, but it fails and changes no journal if it lacks a version that only it has had.
-  ///
-  /// @param onlyHereThrough the last version that no other node or log can give back
-  public static Generations open(
-      Path folder, long memoryBytes, IndexOptions options, long onlyHereThrough)
+  /// The slow part of [#open], which changes no record.
+  public static Loaded load(Path folder, long memoryBytes, IndexOptions options)
       throws IOException {
     var all = new Generations(folder, memoryBytes, options);
     try {
       for (Horizon horizon : all.folders.list()) {
         all.storeOf(horizon, ZoneStore::load);
       }
-      all.requireVersion(onlyHereThrough);
-      for (ZoneStore store : List.copyOf(all.stores.values())) {
-        store.cut();
-        if (store.storedCount() == 0 && store.cutEnds().isEmpty()) {
-          all.delete(store);
-        }
-      }
-      if (all.stores.values().stream().noneMatch(ZoneStore::isWhole)) {
-        all.storeOf(Horizon.NONE);
-      }
     } catch (IOException | RuntimeException e) {
       all.close();
       throw e;
     }
-    try {
-      all.finishIfEnded();
-    } catch (IOException e) {
-      LOG.warn("The zone catalog can take no edits until it is compacted: {}", e.toString());
+    return all.new Loaded();
+  }
+
+  /// A catalog that has been read, and is to be either opened or closed.
+  public final class Loaded implements Closeable {
+    private Loaded() {}
+
+    /// It fails and changes no journal if it lacks a version that only it has had.
+    ///
+    /// @param onlyHereThrough the last version that no other node or log can give back
+    public Generations open(long onlyHereThrough) throws IOException {
+      try {
+        requireVersion(onlyHereThrough);
+        for (ZoneStore store : List.copyOf(stores.values())) {
+          store.cut();
+          if (store.storedCount() == 0 && store.cutEnds().isEmpty()) {
+            delete(store);
+          }
+        }
+        if (stores.values().stream().noneMatch(ZoneStore::isWhole)) {
+          storeOf(Horizon.NONE);
+        }
+      } catch (IOException | RuntimeException e) {
+        close();
+        throw e;
+      }
+      try {
+        finishIfEnded();
+      } catch (IOException e) {
+        LOG.warn("The zone catalog can take no edits until it is compacted: {}", e.toString());
+      }
+      return Generations.this;
     }
-    return all;
+
+    @Override
+    public void close() throws IOException {
+      Generations.this.close();
+    }
   }
 
   private void requireVersion(long version) throws IOException {

@@ -399,14 +399,14 @@ class GenerationsTest {
     for (int at = FIRST_FRAME; at < end; at++) {
       bytes[at] ^= 1;
       Files.write(journal, bytes);
-      assertThatThrownBy(() -> Generations.open(node.folder, 0, IndexOptions.DEFAULT, version))
+      assertThatThrownBy(() -> Generations.load(node.folder, 0, IndexOptions.DEFAULT).open(version))
           .hasMessageStartingWith(journal + " is damaged");
       assertThat(journal).hasBinaryContent(bytes);
       bytes[at] ^= 1;
     }
 
     Files.write(journal, bytes);
-    node.all = Generations.open(node.folder, 0, IndexOptions.DEFAULT, version);
+    node.all = Generations.load(node.folder, 0, IndexOptions.DEFAULT).open(version);
     assertThat(node.store().version()).isEqualTo(version);
   }
 

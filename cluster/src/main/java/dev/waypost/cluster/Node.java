@@ -4,6 +4,7 @@ import dev.waypost.cluster.archive.BucketArchive;
 import dev.waypost.cluster.backup.Exports;
 import dev.waypost.cluster.catalog.Catalog;
 import dev.waypost.cluster.catalog.Compactor;
+import dev.waypost.cluster.catalog.CopyLoader;
 import dev.waypost.cluster.catalog.ZoneErasure;
 import dev.waypost.cluster.chore.Chore;
 import dev.waypost.cluster.chore.VectorPractice;
@@ -72,12 +73,18 @@ public final class Node implements AutoCloseable {
       throws IOException, InterruptedException {
     this.parts = parts;
     long startedNanos = System.nanoTime();
+    var zones = parts.add(new CopyLoader(catalogIn(folder.state())));
     try (Holding _ = Holding.begin(config.restore(), folder.state())) {
-      foothold = Foothold.gain(folder, config, parts);
+      foothold =
+          Foothold.gain(
+              folder,
+              config,
+              parts,
+              () -> zones.begin(Thread.ofPlatform().daemon().name("catalog-load")::start));
       shares = Shares.of(control());
       Restore.seed(foothold, catalogFolder());
     }
-    catalog = parts.add(Catalog.open(catalogFolder(), peers(), control(), raft()));
+    catalog = parts.add(Catalog.open(zones, peers(), control(), raft()));
     // Replicas read the catalog's files, so they stop first.
     parts.add(raft());
     shards =
@@ -209,7 +216,11 @@ public final class Node implements AutoCloseable {
   }
 
   private Path catalogFolder() {
-    return stateFolder().resolve("catalog");
+    return catalogIn(stateFolder());
+  }
+
+  private static Path catalogIn(Path state) {
+    return state.resolve("catalog");
   }
 
   public Peers peers() {

@@ -144,14 +144,14 @@ public final class Catalog implements CatalogSource, ReplicaKind, AutoCloseable 
     reopening = Thread.ofPlatform().daemon().name("catalog-open").start(this::reopen);
   }
 
-  /// Opens this node's copy in `folder`, and its replica of the group if it has one.
-  public static Catalog open(Path folder, Peers peers, Control control, RaftHost host)
+  /// Opens this node's copy, and its replica of the group if it has one.
+  public static Catalog open(CopyLoader loader, Peers peers, Control control, RaftHost host)
       throws IOException {
-    LostEdits lostEdits = new LostEdits(folder);
+    LostEdits lostEdits = new LostEdits(loader.folder());
     lostEdits.setAsideIfForked();
     long onlyHereThrough =
         control.view().members().size() == 1 ? CatalogMachine.lastTrimmedVersion(host) : 0;
-    return new Catalog(lostEdits, new LocalCopy(folder, onlyHereThrough), peers, control, host);
+    return new Catalog(lostEdits, new LocalCopy(loader, onlyHereThrough), peers, control, host);
   }
 
   /// Writes the files of a founder whose copy, like every other founder's, holds `version` records.

@@ -3,10 +3,8 @@ package dev.waypost.cluster.catalog;
 import dev.waypost.catalog.Generations;
 import dev.waypost.catalog.ZoneStore;
 import dev.waypost.cluster.chore.Chore;
-import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.zone.Horizon;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,11 +29,9 @@ final class LocalCopy implements AutoCloseable {
   private volatile boolean closed;
   private CompletableFuture<Void> cleared = CompletableFuture.completedFuture(null);
 
-  /// @param onlyHereThrough as in [Generations#open(Path, long, IndexOptions, long)]
-  LocalCopy(Path folder, long onlyHereThrough) throws IOException {
-    generations =
-        Generations.open(
-            folder, ZoneStore.defaultMemoryBytes(), IndexOptions.DEFAULT, onlyHereThrough);
+  /// @param onlyHereThrough as in [Generations.Loaded#open]
+  LocalCopy(CopyLoader loader, long onlyHereThrough) throws IOException {
+    generations = loader.open(onlyHereThrough);
     ZoneStore store = store();
     store.sync();
     durableVersion = store.version();

@@ -126,7 +126,7 @@ final class LostEdits {
 
   /// Called before the copy is opened. One that has lost edits makes way for a new one.
   void setAsideIfForked() throws IOException {
-    if (!Files.exists(forked)) {
+    if (!isForked()) {
       return;
     }
     if (Files.exists(copy)) {
@@ -137,6 +137,10 @@ final class LostEdits {
       DurableFiles.move(file, DurableFiles.createDirectories(waiting).resolve(file.getFileName()));
     }
     DurableFiles.deleteTree(forked);
+  }
+
+  boolean isForked() {
+    return Files.exists(forked);
   }
 
   /// Each holds a [Lot]. Whoever has seen to one deletes it.

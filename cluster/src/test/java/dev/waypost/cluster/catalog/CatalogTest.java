@@ -419,7 +419,7 @@ class CatalogTest {
     var entry = ByteBuffer.wrap(CatalogMachine.entry(UUID.randomUUID(), 1, record));
     stop(0);
     Path own = folder.resolve("n0/catalog");
-    try (LocalCopy copy = new LocalCopy(own, 0)) {
+    try (LocalCopy copy = new LocalCopy(new CopyLoader(own), 0)) {
       new CatalogMachine(copy, new LostEdits(own)).onDropping(reader -> reader.read(entry));
     }
     start(0);
@@ -614,7 +614,7 @@ class CatalogTest {
 
   @Test
   void aRecordThatIsLoggedTwiceGetsOneVersionAndAHeldOneIsNotOverwritten() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder, 0)) {
+    try (LocalCopy copy = new LocalCopy(new CopyLoader(folder), 0)) {
       copy.offer(1, CatalogRecords.settings(0, new OperatorSettings("restored", true)));
       CatalogMachine sequencer = new CatalogMachine(copy, new LostEdits(folder));
       byte[] entry =
@@ -628,7 +628,7 @@ class CatalogTest {
 
   @Test
   void aRefusalTakesNoVersionAndOutlivesACheckpoint() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder, 0)) {
+    try (LocalCopy copy = new LocalCopy(new CopyLoader(folder), 0)) {
       UUID made = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
       CatalogMachine first = new CatalogMachine(copy, new LostEdits(folder));
@@ -650,7 +650,7 @@ class CatalogTest {
 
   @Test
   void eachEditOfAGroupKeepsItsOwnOutcomeHoweverOftenItIsLogged() throws IOException {
-    try (LocalCopy copy = new LocalCopy(folder, 0)) {
+    try (LocalCopy copy = new LocalCopy(new CopyLoader(folder), 0)) {
       CatalogMachine sequencer = new CatalogMachine(copy, new LostEdits(folder));
       UUID twice = UUID.randomUUID();
       UUID refused = UUID.randomUUID();
@@ -691,7 +691,8 @@ class CatalogTest {
         new Running(
             peers,
             host,
-            Catalog.open(folder.resolve(id.text() + "/catalog"), peers, control, host)));
+            Catalog.open(
+                new CopyLoader(folder.resolve(id.text() + "/catalog")), peers, control, host)));
   }
 
   private void stop(int node) throws IOException {

@@ -531,7 +531,7 @@ class MembershipTest {
 
     try (DataFolder folder = DataFolder.lock(cluster.folder(0));
         Parts parts = new Parts()) {
-      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts, () -> {}))
           .hasMessageContaining("To found a new cluster alone, start with --join");
     }
   }
@@ -596,7 +596,7 @@ class MembershipTest {
 
     try (Parts parts = new Parts();
         DataFolder folder = DataFolder.lock(cluster.folder(1))) {
-      Foothold.gain(folder, cluster.config(1), parts);
+      Foothold.gain(folder, cluster.config(1), parts, () -> {});
       assertThatThrownBy(() -> cluster.admin(0).override(true))
           .hasMessageContaining("has not said what it holds");
     }
@@ -679,7 +679,8 @@ class MembershipTest {
     long snapshot;
     try (DataFolder folder = DataFolder.lock(cluster.folder(2));
         Parts parts = new Parts()) {
-      snapshot = Foothold.gain(folder, cluster.config(2), parts).identity().generation().now();
+      snapshot =
+          Foothold.gain(folder, cluster.config(2), parts, () -> {}).identity().generation().now();
     }
     cluster.stop(1);
 
@@ -748,7 +749,7 @@ class MembershipTest {
 
     try (DataFolder folder = DataFolder.lock(cluster.folder(0));
         Parts parts = new Parts()) {
-      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts, () -> {}))
           .hasMessageContaining("has no member here");
     }
 
@@ -769,7 +770,7 @@ class MembershipTest {
     cluster.restoreFrom("drill");
     try (DataFolder folder = DataFolder.lock(cluster.folder(0));
         Parts parts = new Parts()) {
-      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts))
+      assertThatThrownBy(() -> Foothold.gain(folder, cluster.config(0), parts, () -> {}))
           .hasMessageContaining("start without --restore");
     }
 

@@ -146,7 +146,7 @@ final class ToyCluster implements AutoCloseable {
             Parts parts = new Parts();
             DataFolder folder = DataFolder.lock(folder(node));
             folder.keep(secret);
-            Foothold foothold = Foothold.gain(folder, config, parts);
+            Foothold foothold = Foothold.gain(folder, config, parts, () -> {});
             ToyShards shards = new ToyShards(foothold.raft(), () -> splits);
             Membership membership =
                 parts.add(

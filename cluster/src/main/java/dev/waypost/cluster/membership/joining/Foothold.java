@@ -59,11 +59,16 @@ public record Foothold(
   /// until there is a cluster to be part of.
   ///
   /// @param parts takes what is opened, also if this fails
-  public static Foothold gain(DataFolder folder, NodeConfig config, Parts parts)
+  /// @param onReturn is run early if the folder is a member's. It stays where it is until the parts
+  ///   have been closed
+  public static Foothold gain(DataFolder folder, NodeConfig config, Parts parts, Runnable onReturn)
       throws IOException, InterruptedException {
-    PeerTls tls = PeerTls.of(config.secret());
     while (true) {
       Identity identity = folder.identify();
+      if (identity.hasFounded()) {
+        onReturn.run();
+      }
+      PeerTls tls = PeerTls.of(config.secret());
       Mirror mirror = parts.add(new Mirror(folder.state()));
       AddressBook directory = new AddressBook(mirror);
       var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
