@@ -46,6 +46,9 @@ final class IndexFile implements Closeable {
 
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /// A draft is synced after so many. Flushing gigabytes at once would hold up the logs' syncs.
+  private static final int STEP_BYTES = 16 << 20;
+
   /// What a checkpoint covers.
   ///
   /// @param mapped whether most of the index is history, and so is read from the file as needed
@@ -95,7 +98,13 @@ final class IndexFile implements Closeable {
       for (MemorySegment block : memory) {
         long room = Math.ceilDiv(2 * block.byteSize() + 1, CHUNK_BYTES) * CHUNK_BYTES;
         file.blocks.add(new Block(offset, room, new IntArrayList()));
-        file.writeChanged(file.blocks.getLast(), block);
+        for (long at = 0; at < block.byteSize(); at += STEP_BYTES) {
+          long end = Math.min(at + STEP_BYTES, block.byteSize());
+          file.writeChanged(file.blocks.getLast(), block.asSlice(0, end), at);
+          if (end < block.byteSize()) {
+            file.channel.force(false);
+          }
+        }
         offset += room;
       }
       return file;
@@ -116,7 +125,7 @@ final class IndexFile implements Closeable {
       if (memory.byteSize() > block.room()) {
         return false;
       }
-      writeChanged(block, memory);
+      writeChanged(block, memory, 0);
       trailer.varint(block.offset()).varint(memory.byteSize());
       block.checksums().forEach(trailer::i32);
       end = block.offset() + memory.byteSize();
@@ -197,9 +206,9 @@ final class IndexFile implements Closeable {
     }
   }
 
-  private void writeChanged(Block block, MemorySegment memory) throws IOException {
+  private void writeChanged(Block block, MemorySegment memory, long from) throws IOException {
     IntArrayList checksums = block.checksums();
-    for (long at = 0; at < memory.byteSize(); at += CHUNK_BYTES) {
+    for (long at = from; at < memory.byteSize(); at += CHUNK_BYTES) {
       int index = (int) (at / CHUNK_BYTES);
       MemorySegment chunk = memory.asSlice(at, chunk(memory.byteSize(), at));
       boolean whole = chunk.byteSize() == CHUNK_BYTES;
