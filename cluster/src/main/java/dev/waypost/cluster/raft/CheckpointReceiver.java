@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// Takes in what a [CheckpointSender] sends to one group's replica. For one thread, which it does
@@ -32,6 +33,7 @@ final class CheckpointReceiver {
   }
 
   private final RaftGroup group;
+  private final AtomicInteger keptWaiting = new AtomicInteger();
   private long transfer;
   private long lastPartNanos = System.nanoTime();
   private CompletableFuture<byte[]> installing = completedFuture(new byte[0]);
@@ -65,7 +67,13 @@ final class CheckpointReceiver {
       throw new IOException("the checkpoint comes from a leader of another term");
     }
     if (!installing.isDone()) {
-      throw new IOException("an earlier checkpoint is still being installed");
+      // Its sender would otherwise try again and again, and may have no need to by then.
+      keptWaiting.incrementAndGet();
+      return installing.handle(
+          (_, _) -> {
+            throw new CompletionException(
+                new IOException("an earlier checkpoint was still being installed"));
+          });
     }
     lastPartNanos = System.nanoTime();
     Path file = replica.folder().incomingCheckpoint();
@@ -150,6 +158,11 @@ final class CheckpointReceiver {
     }
     group.install(replica, header);
     return header.last().getIndex();
+  }
+
+  /// How many checkpoints have come while another was being installed. Any thread may ask.
+  int keptWaiting() {
+    return keptWaiting.get();
   }
 
   /// Deletes what a sender has left of a checkpoint.

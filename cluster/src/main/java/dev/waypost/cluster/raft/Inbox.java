@@ -103,6 +103,10 @@ final class Inbox implements AutoCloseable {
     };
   }
 
+  CheckpointReceiver receiver() {
+    return receiver;
+  }
+
   @Override
   public void close() {
     thread.shutdown();

@@ -92,8 +92,7 @@ final class PeerAppender extends LogAppenderBase {
   public void run() throws InterruptedException {
     getFollower().setAttemptedToInstallSnapshot();
     // Ratis takes a newcomer for empty, but it may have come far in an earlier attempt.
-    getFollower()
-        .setNextIndex(Math.max(getFollower().getNextIndex(), getRaftLog().getNextIndex() - 1));
+    askHowFarItIs();
     replica.appenders().add(this);
     try {
       while (isRunning()) {
@@ -107,6 +106,13 @@ final class PeerAppender extends LogAppenderBase {
     } finally {
       replica.appenders().remove(this);
     }
+  }
+
+  /// Has the next append be of the last entry, so that the reply says where the follower's log
+  /// ends.
+  private void askHowFarItIs() {
+    getFollower()
+        .setNextIndex(Math.max(getFollower().getNextIndex(), getRaftLog().getNextIndex() - 1));
   }
 
   /// Ratis also calls this at each commit, of which most followers can hear later.
@@ -377,7 +383,11 @@ final class PeerAppender extends LogAppenderBase {
     try {
       matched(checkpoints.send(INSTALL_TIMEOUT, this::awaitChunk));
     } catch (IOException e) {
-      if (Objects.equals(first, replica.loop().saved()) || !isRunning()) {
+      if (!isRunning()) {
+        throw e;
+      }
+      if (Objects.equals(first, replica.loop().saved())) {
+        askHowFarItIs(); // It may have got an earlier leader's checkpoint meanwhile.
         throw e;
       }
       LOG.info("The checkpoint of {} was replaced, so {} gets the newer", replica.name(), voter);

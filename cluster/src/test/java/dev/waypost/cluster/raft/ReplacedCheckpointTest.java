@@ -4,6 +4,7 @@ import static dev.waypost.cluster.raft.TestGroup.A;
 import static dev.waypost.cluster.raft.TestGroup.B;
 import static dev.waypost.cluster.raft.TestGroup.C;
 import static dev.waypost.cluster.raft.TestGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.cluster.peer.NodeId;
 import java.io.DataInputStream;
@@ -93,6 +94,31 @@ class ReplacedCheckpointTest {
     } finally {
       over.complete(null);
     }
+  }
+
+  @Test
+  void aNewLeaderSendsNoneToAFollowerThatWasInstallingTheLastLeaders() throws IOException {
+    List.of(A, B).forEach(id -> group.node(id).machine().checkpointsEachEntry = false);
+    var fetches = new AtomicInteger();
+    var over = new CompletableFuture<Void>();
+    group.fetch =
+        (_, _) -> {
+          fetches.incrementAndGet();
+          over.join();
+        };
+    CheckpointReceiver receiver = group.start(C).group().inbox().receiver();
+
+    try {
+      await().atMost(PATIENCE).until(() -> fetches.get() == 1);
+      group.makeLeader(group.leader().equals(A) ? B : A);
+      await().atMost(PATIENCE).until(() -> receiver.keptWaiting() > 0);
+    } finally {
+      over.complete(null);
+    }
+
+    group.write(1, 1);
+    group.assertComplete(A, B, C);
+    assertThat(fetches).hasValue(1);
   }
 
   private void awaitWritten(NodeId id) {
