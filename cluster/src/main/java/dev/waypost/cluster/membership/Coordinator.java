@@ -7,6 +7,7 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.control.Member;
 import dev.waypost.cluster.membership.joining.Enrolment;
+import dev.waypost.cluster.membership.placement.Aftermath;
 import dev.waypost.cluster.membership.placement.Census;
 import dev.waypost.cluster.membership.placement.Health;
 import dev.waypost.cluster.membership.placement.Overload;
@@ -41,6 +42,7 @@ final class Coordinator {
   private final RaftHost raft;
   private final Census census;
   private final Overload overload = new Overload(System.nanoTime());
+  private final Aftermath aftermath = new Aftermath();
   private Health lastHealth = new Health(Set.of(), Set.of());
   private List<Member> lastMembers = List.of();
   private long changedNanos;
@@ -91,7 +93,8 @@ final class Coordinator {
             || nowNanos - balancedNanos > LONGEST_WAIT_FOR_CALM_NANOS;
     balancedNanos = balance ? nowNanos : balancedNanos;
     Scope scope = !balance ? Scope.REPAIR : overloaded ? Scope.SPREAD : Scope.BALANCE;
-    List<GroupPlacement> plan = Planner.plan(view, health, scope);
+    Set<NodeId> unsettled = aftermath.nodes(view, census.reports(), health.quickSlots(), nowNanos);
+    List<GroupPlacement> plan = Planner.plan(view, health.withUnsettled(unsettled), scope);
     Change change = new Change();
     for (GroupPlacement placement : plan) {
       change
@@ -114,8 +117,8 @@ final class Coordinator {
             .delete(Slowness.TABLE, key);
       }
     }
-    idleAtVersion =
-        change.isEmpty() && emptied.isEmpty() && scope == Scope.BALANCE ? view.version() : 0;
+    boolean isIdle = change.isEmpty() && emptied.isEmpty() && unsettled.isEmpty();
+    idleAtVersion = isIdle && scope == Scope.BALANCE ? view.version() : 0;
     if (!change.isEmpty() && control.commit(change)) {
       plan.forEach(Coordinator::announce);
     }

@@ -96,7 +96,7 @@ public final class Followers {
   /// Completes once a split would be quick, or is not worth waiting for. It fails if the owner
   /// stops.
   public synchronized CompletableFuture<Void> prepareToSplit(long now) {
-    if (shard.devices() < SplitRunUp.LARGE_DEVICES) {
+    if (shard.devices() < Shard.LARGE_DEVICES) {
       return CompletableFuture.completedFuture(null);
     }
     if (runUp == null || runUp.isStale(now)) {

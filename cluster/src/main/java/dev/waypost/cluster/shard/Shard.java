@@ -34,6 +34,9 @@ public final class Shard {
   /// The most that a note's key and value may take together.
   public static final int MAX_NOTE_BYTES = 64 << 10;
 
+  /// A shard with fewer is loaded, caught up and split in a moment, so nothing is readied for that.
+  public static final long LARGE_DEVICES = 10_000;
+
   private static final int NOTES_AT_ONCE = 1_000;
 
   private final String group;

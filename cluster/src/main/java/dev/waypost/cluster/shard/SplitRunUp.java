@@ -13,9 +13,6 @@ import java.util.concurrent.CompletableFuture;
 /// one of them must be judging. That can take long, so last the owner and that follower write the
 /// positions since as a segment too. For one thread at a time. Times are by [System#nanoTime].
 final class SplitRunUp {
-  /// A smaller shard is loaded and caught up sooner than it could be readied.
-  static final long LARGE_DEVICES = 10_000;
-
   /// A split that waits for ever would be worse than a slow one.
   static final Duration PATIENCE = Duration.ofSeconds(30);
 

@@ -24,6 +24,7 @@ final class Layout {
     int receiving;
     int sending;
     int splitting;
+    int changing;
   }
 
   private final Map<NodeId, Member> members;
@@ -74,6 +75,11 @@ final class Layout {
 
   int splitting(NodeId node) {
     return share(node).splitting;
+  }
+
+  /// Whether none of the node's shards is moving, splitting or in the [Aftermath] of that.
+  boolean isAtRest(NodeId node) {
+    return share(node).changing == 0 && !health.unsettled().contains(node);
   }
 
   /// Moves and splits under way, but for those that lack the quorum to make progress.
@@ -146,6 +152,9 @@ final class Layout {
       return;
     }
     busy += sign;
+    if (placement.isShard()) {
+      placement.holders().forEach(node -> share(node).changing += sign);
+    }
     for (NodeId node : placement.wanted()) {
       if (placement.splitAt() != 0) {
         share(node).splitting += sign;

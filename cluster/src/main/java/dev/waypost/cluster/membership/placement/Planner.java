@@ -54,6 +54,7 @@ public final class Planner {
 
   private final int maxBusy;
   private final int fewestShards;
+  private final int quickSlots;
 
   private Planner(ControlView view, Health health) {
     layout = new Layout(view, health);
@@ -70,6 +71,7 @@ public final class Planner {
     racks = living == 1 ? 1 : racksOf(view, _ -> true);
     maxBusy = Math.max(8, activeNodes / 4);
     fewestShards = health.fewestShards();
+    quickSlots = health.quickSlots();
   }
 
   private static long racksOf(ControlView view, Predicate<NodeId> counts) {
@@ -99,18 +101,39 @@ public final class Planner {
       planner.spreadAcrossRacks();
       planner.evenOutSlots();
       if (scope == Scope.BALANCE) {
-        planner.split();
-      }
-      if (planner.layout.busy() == 0) {
+        planner.balance(view);
+      } else if (planner.layout.busy() == 0) {
         OwnerBalance.evenOut(view, planner.layout, planner.working);
-      }
-      if (scope == Scope.BALANCE
-          && planner.layout.busy() == 0
-          && planner.layout.changes().isEmpty()) {
-        StandbyBalance.evenOut(view, planner.layout, planner.working);
       }
     }
     return planner.layout.changes();
+  }
+
+  private void balance(ControlView view) {
+    List<GroupPlacement> due = dueToSplit();
+    boolean takeTurns = due.stream().anyMatch(this::isLarge);
+    // A round of such splits is long, and a new node should relieve the others before it.
+    if (takeTurns && layout.busy() == 0 && someoneOwnsNothing()) {
+      OwnerBalance.evenOut(view, layout, working);
+      if (!layout.changes().isEmpty()) {
+        return;
+      }
+    }
+    due.forEach(this::splitIfAllowed);
+    if (layout.busy() == 0 && !(takeTurns && !working.stream().allMatch(layout::isAtRest))) {
+      OwnerBalance.evenOut(view, layout, working);
+      if (layout.changes().isEmpty()) {
+        StandbyBalance.evenOut(view, layout, working);
+      }
+    }
+  }
+
+  private boolean someoneOwnsNothing() {
+    return working.stream()
+        .anyMatch(
+            node ->
+                layout.shardsOn(node).stream()
+                    .noneMatch(shard -> shard.replicas().getFirst().equals(node)));
   }
 
   /// Such a node may yet be vouched for. The one that took its place then gives way, and no group
@@ -206,8 +229,14 @@ public final class Planner {
     }
   }
 
+  /// What a node only keeps goes first, and what it owns last. A newcomer would otherwise own all
+  /// that it is given, at once and in cold code.
   private boolean lighten(NodeId heavy, List<NodeId> lightFirst) {
-    for (GroupPlacement shard : layout.shardsOn(heavy)) {
+    List<GroupPlacement> keptFirst =
+        layout.shardsOn(heavy).stream()
+            .sorted(Comparator.comparingInt(shard -> -shard.replicas().indexOf(heavy)))
+            .toList();
+    for (GroupPlacement shard : keptFirst) {
       if (!isCalm(shard) || layout.sending(layout.sourceOf(shard)) >= MAX_SENDING) {
         continue;
       }
@@ -228,24 +257,34 @@ public final class Planner {
   }
 
   /// A round of halving that has begun is finished, since only equal shards spread evenly.
-  private void split() {
+  private List<GroupPlacement> dueToSplit() {
     List<GroupPlacement> shards = layout.placements().stream().filter(p -> p.isShard()).toList();
     int smallest = shards.stream().mapToInt(shard -> shard.slots().size()).min().orElseThrow();
     double largest =
         Math.min(
             1.5 * smallest, Math.ceil(SlotRange.SLOTS / (MIN_SHARDS_PER_NODE * working.size())));
-    for (GroupPlacement shard : shards) {
-      if ((shard.slots().size() > largest || hasTooManyDevices(shard))
-          && isCalm(shard)
-          && layout.busy() < maxBusy
-          && (!hasTooManyDevices(shard) || mayStopAnother(shards.size()))
-          && shard.replicas().stream().allMatch(this::hasRoomToSplit)) {
-        layout.change(shard.splittingAt(shard.slots().split(2).getLast().from()));
-      }
+    return shards.stream()
+        .filter(shard -> shard.slots().size() > largest || hasTooManyDevices(shard))
+        .filter(this::isCalm)
+        .toList();
+  }
+
+  /// A large shard's split keeps all three of its nodes busy, so it waits until they are at rest.
+  private void splitIfAllowed(GroupPlacement shard) {
+    if (layout.busy() < maxBusy
+        && shard.replicas().stream().allMatch(this::hasRoomToSplit)
+        && (!isLarge(shard) || shard.replicas().stream().allMatch(layout::isAtRest))
+        && (!hasTooManyDevices(shard) || mayStopAnother())) {
+      layout.change(shard.splittingAt(shard.slots().split(2).getLast().from()));
     }
   }
 
-  private boolean mayStopAnother(int shards) {
+  private boolean isLarge(GroupPlacement shard) {
+    return shard.slots().size() > quickSlots;
+  }
+
+  private boolean mayStopAnother() {
+    long shards = layout.placements().stream().filter(GroupPlacement::isShard).count();
     long splitting =
         layout.placements().stream()
             .filter(each -> each.splitAt() != 0 && layout.hasQuorum(each))

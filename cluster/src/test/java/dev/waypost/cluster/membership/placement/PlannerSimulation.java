@@ -138,30 +138,7 @@ final class PlannerSimulation {
       double wanted = loadPerShard.applyAsDouble(member.id()) * (owned.size() + 1.5);
       double load = Math.min(mostLoad, wanted);
       boolean late = wanted > 1 && !owned.isEmpty();
-      reports.put(
-          member.id(),
-          new NodeReport(
-              member.address(),
-              "",
-              0,
-              600_000,
-              false,
-              late,
-              late ? 1 : 0,
-              0,
-              0,
-              false,
-              load,
-              0,
-              owned,
-              List.of(),
-              List.of(),
-              false,
-              Set.of(),
-              false,
-              false,
-              Map.of(),
-              null));
+      reports.put(member.id(), report(member, late, load, owned));
     }
     Change change = new Change();
     if (forgives) {
@@ -172,6 +149,32 @@ final class PlannerSimulation {
     }
     commit(change).settle();
     return reports.values().stream().mapToDouble(NodeReport::cpuLoad).max().orElseThrow();
+  }
+
+  static NodeReport report(
+      Member member, boolean late, double load, List<NodeReport.Replica> replicas) {
+    return new NodeReport(
+        member.address(),
+        "",
+        0,
+        600_000,
+        false,
+        late,
+        late ? 1 : 0,
+        0,
+        0,
+        false,
+        load,
+        0,
+        replicas,
+        List.of(),
+        List.of(),
+        false,
+        Set.of(),
+        false,
+        false,
+        Map.of(),
+        null);
   }
 
   LongSummaryStatistics replicasPerNode() {
