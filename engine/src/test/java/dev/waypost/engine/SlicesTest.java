@@ -85,7 +85,12 @@ class SlicesTest {
     assertThat(shard.engine.slices()).isEqualTo(before.subList(0, 4));
     assertThat(upper.engine.slices()).isEqualTo(before.subList(4, 8));
 
-    second(List.of());
+    for (int slices = 4; slices < 8; slices++) {
+      seconds(SlicedEngine.TICKS_OF_REST - 1);
+      shard.restore(zones.catalog(), Spill.HEAP, shard.saved(), shard.slots);
+      assertThat(shard.engine.slices()).as("while it rests").hasSize(slices);
+      second(List.of());
+    }
     assertThat(shard.engine.slices()).hasSize(8);
     assertThat(shard.engine.count(Counter.DEVICES) + upper.engine.count(Counter.DEVICES))
         .isEqualTo(DEVICES);

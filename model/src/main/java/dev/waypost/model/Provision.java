@@ -291,6 +291,9 @@ public enum Provision {
 
   /// An erasure takes a row with no `time` by the time of its entry, as well as by `received_at`.
   ERASURES_TAKE_ROWS_BY_BOTH_DATES(Rules.V7),
+
+  /// The two halves of a large shard halve their slices slowly, and not at once.
+  SLICES_REST_AFTER_A_SPLIT(Rules.V7),
   ;
 
   final Rules since;

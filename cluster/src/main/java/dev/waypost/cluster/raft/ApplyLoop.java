@@ -63,6 +63,7 @@ final class ApplyLoop {
   private volatile long requiredIndex = -1;
   private volatile long wakefulUntilNanos = System.nanoTime();
   private volatile boolean stopping;
+  private volatile boolean lacksSequel;
 
   /// Held while the machine changes or is captured, and to change the fields below.
   private final ReentrantLock applying = new ReentrantLock(true);
@@ -258,7 +259,7 @@ final class ApplyLoop {
   /// See [Machine#isPreparedFor].
   boolean isPreparedForIncoming() throws IOException {
     try (InputStream incoming = CheckpointFile.openState(replica.folder().incomingCheckpoint())) {
-      return machine.isPreparedFor(incoming);
+      return !lacksSequel && machine.isPreparedFor(incoming);
     }
   }
 
@@ -427,7 +428,22 @@ final class ApplyLoop {
     state =
         new Header(
             TermIndex.valueOf(entry), entry.hasConfigurationEntry() ? entry : state.membership());
+    machine.takeSequel().ifPresent(this::start);
     return reply;
+  }
+
+  /// It counts as a write, so all that waits for a checkpoint waits for it too.
+  private void start(Machine.Sequel sequel) {
+    Runnable task =
+        () -> {
+          try {
+            sequel.run();
+          } catch (IOException | RuntimeException | Error e) {
+            lacksSequel = true;
+            fail(e);
+          }
+        };
+    writing = CompletableFuture.allOf(writing, CompletableFuture.runAsync(task, this::startWriter));
   }
 
   private void serveIfReady() {

@@ -11,6 +11,7 @@ import java.io.DataOutputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -39,22 +40,28 @@ final class CheckpointFile {
   private CheckpointFile() {}
 
   static void write(Path file, Header header, Machine.Capture state) throws IOException {
-    DurableFiles.writeUncached(
-        file,
-        raw -> {
-          CRC32C crc = new CRC32C();
-          DataOutputStream out =
-              new DataOutputStream(
-                  new BufferedOutputStream(new CheckedOutputStream(raw, crc), BUFFER_BYTES));
-          out.writeInt(MAGIC + FORMAT);
-          out.writeLong(header.last().getTerm());
-          out.writeLong(header.last().getIndex());
-          out.writeInt(header.membership().getSerializedSize());
-          header.membership().writeTo(out);
-          state.writeTo(out);
-          out.flush();
-          new DataOutputStream(raw).writeInt((int) crc.getValue());
-        });
+    DurableFiles.writeUncached(file, raw -> writeTo(raw, header, state));
+  }
+
+  /// The same for one that is about to be read.
+  static void writeCached(Path file, Header header, Machine.Capture state) throws IOException {
+    DurableFiles.write(file, raw -> writeTo(raw, header, state));
+  }
+
+  private static void writeTo(OutputStream raw, Header header, Machine.Capture state)
+      throws IOException {
+    CRC32C crc = new CRC32C();
+    DataOutputStream out =
+        new DataOutputStream(
+            new BufferedOutputStream(new CheckedOutputStream(raw, crc), BUFFER_BYTES));
+    out.writeInt(MAGIC + FORMAT);
+    out.writeLong(header.last().getTerm());
+    out.writeLong(header.last().getIndex());
+    out.writeInt(header.membership().getSerializedSize());
+    header.membership().writeTo(out);
+    state.writeTo(out);
+    out.flush();
+    new DataOutputStream(raw).writeInt((int) crc.getValue());
   }
 
   /// Reads the whole file against its checksum.

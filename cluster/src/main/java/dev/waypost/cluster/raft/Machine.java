@@ -27,6 +27,12 @@ public interface Machine {
     default void saved() throws IOException {}
   }
 
+  /// Slow work that an entry calls for, and that later entries need not wait for.
+  @FunctionalInterface
+  interface Sequel {
+    void run() throws IOException;
+  }
+
   /// Some entries of the log, in order.
   @FunctionalInterface
   interface Entries {
@@ -64,6 +70,13 @@ public interface Machine {
   /// Applies a committed entry and returns the reply for whoever submitted it. Indexes rise, with
   /// gaps.
   byte[] apply(long index, ByteBuffer entry) throws IOException;
+
+  /// Asked after each [#apply]. What it gives runs on a thread of its own. Until that has ended,
+  /// the replica takes no later checkpoint and is not released. If it throws, the replica restarts.
+  /// So after any crash it has either been done, or its entry is applied again.
+  default Optional<Sequel> takeSequel() {
+    return Optional.empty();
+  }
 
   /// Comes after [#restore] or [#skipTo] and before the next [#apply] or [#capture], with the same
   /// checkpoint.

@@ -130,7 +130,7 @@ public final class RaftHost implements AutoCloseable {
       ReplicaFolder draft = draft(name);
       try {
         draft.format(new Identity(self.incarnation(), founders));
-        CheckpointFile.write(
+        CheckpointFile.writeCached(
             draft.checkpoint(),
             new CheckpointFile.Header(SEED, VoterChanges.entry(SEED, founders)),
             seed.prepare(draft.root()));

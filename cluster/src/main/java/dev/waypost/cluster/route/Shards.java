@@ -1,6 +1,5 @@
 package dev.waypost.cluster.route;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.waypost.cluster.chore.Chore;
@@ -66,6 +65,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -463,7 +463,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
 
   @Override
   public void salvage(SlotRange part) throws IOException, InterruptedException {
-    missedSplits.found(part, local());
+    Peers.await(founding(part.from()));
+    if (!raft.stored().contains(GroupPlacement.shardGroup(part.from()))) {
+      missedSplits.found(part, local());
+    }
     open(GroupPlacement.shardGroup(part.from()));
   }
 
@@ -474,13 +477,21 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
       return failedFuture(new NotLeaderException("this node does not own " + name));
     }
     if (shard.slots().to() == at) {
-      return completedFuture(null);
+      return founding(at);
     }
     Crew crew = Crew.of(group);
     if (!crew.allKeepUp(group.appliedIndex())) {
       return failedFuture(new NotLeaderException("a replica of " + name + " is behind"));
     }
-    return shard.log(new Command.Split(at, founders.apply(crew)));
+    return shard.log(new Command.Split(at, founders.apply(crew))).thenCompose(_ -> founding(at));
+  }
+
+  /// Completes once no split here has yet to write the files of the shard that begins at a slot.
+  private CompletableFuture<Void> founding(int slot) {
+    return CompletableFuture.allOf(
+        machines.values().stream()
+            .map(machine -> machine.founding(slot))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -488,8 +499,10 @@ public final class Shards implements ReplicaKind, Splitter, AutoCloseable {
     if (machines.containsKey(placement.group())) {
       return;
     }
-    if (local().stream().anyMatch(shard -> shard.slots().contains(placement.slots().from()))) {
-      // This node is about to apply the split, and is counted on as a founder.
+    int slot = placement.slots().from();
+    if (local().stream().anyMatch(shard -> shard.slots().contains(slot))
+        || founding(slot).state() != Future.State.SUCCESS) {
+      // This node has yet to finish the split, and is counted on as a founder.
       return;
     }
     if (founders.contains(self)) {

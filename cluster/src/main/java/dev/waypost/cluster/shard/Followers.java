@@ -8,6 +8,7 @@ import dev.waypost.cluster.raft.Voter;
 import dev.waypost.cluster.shard.Roles.Need;
 import dev.waypost.cluster.shard.Roles.Seen;
 import dev.waypost.cluster.shard.ShardMachine.Progress;
+import dev.waypost.model.SlotRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,9 @@ public final class Followers {
 
   /// A standby that is this far behind is not waited for, to confirm a checkpoint or to catch up.
   private static final Duration LEFT_BEHIND = Duration.ofSeconds(3);
+
+  /// A follower hears of a commit with the next entry, and tells of it with the one after.
+  private static final Duration IN_STEP = Duration.ofMillis(600);
 
   /// A lone keeper loads an engine only after this, when a restart or a failover would be over.
   private static final Duration OUTAGE = Duration.ofSeconds(10);
@@ -64,6 +68,9 @@ public final class Followers {
 
   private boolean standbyKeepsUp = true;
   private @Nullable SplitRunUp runUp;
+
+  /// The shard's, when that began.
+  private SlotRange runUpSlots = SlotRange.ALL;
 
   public Followers(ShardMachine machine, Shard shard, Surroundings node, Voter self, long now) {
     this.machine = machine;
@@ -99,7 +106,8 @@ public final class Followers {
     if (shard.devices() < Shard.LARGE_DEVICES) {
       return CompletableFuture.completedFuture(null);
     }
-    if (runUp == null || runUp.isStale(now)) {
+    if (runUp == null || runUp.isStale(now) || !runUpSlots.equals(shard.slots())) {
+      runUpSlots = shard.slots();
       runUp = new SplitRunUp(progress.stamp(), now);
     }
     return runUp.ready();
@@ -112,6 +120,13 @@ public final class Followers {
     }
   }
 
+  private void endRunUp() {
+    if (runUp != null) {
+      runUp.ready().complete(null);
+      runUp = null;
+    }
+  }
+
   /// To be called several times a second. It does not block.
   public synchronized void look(Crew crew, long now) {
     if (now - lookedNanos < INTERVAL.toNanos()) {
@@ -121,6 +136,9 @@ public final class Followers {
     RaftGroup group = machine.group();
     List<Follower> present = present(group, crew.voters());
     Checkpoints checkpoints = machine.checkpoints();
+    if (!runUpSlots.equals(shard.slots()) && !checkpoints.hasUnsavedSplit()) {
+      endRunUp(); // The witnesses may go.
+    }
     boolean splitsSoon = runUp != null && !runUp.ready().isDone();
     shipping.follow(
         checkpoints.savedStamp(),
@@ -133,7 +151,10 @@ public final class Followers {
     standbyKeepsUp =
         !canFailOver || crew.answering().stream().noneMatch(follower -> holdsBack(follower, now));
     if (runUp != null) {
-      runUp.look(shipping.savedStamp(), seen, splitsSoon && isSettled(crew), now);
+      boolean isCalm =
+          !node.cores().isLiveLate()
+              && present.stream().noneMatch(each -> Report.of(each).overloaded());
+      runUp.look(shipping.savedStamp(), seen, isCalm, splitsSoon && isSettled(crew, now), now);
     }
     orderCheckpoint(present, seen, now);
     if (now - repeatedNanos >= REPEAT.toNanos()) {
@@ -141,7 +162,7 @@ public final class Followers {
       compareDigests(group, crew.voters());
       assignRoles(present, seen, canFailOver, now);
       shipCheckpoint(group, present, seen, now);
-      // The witness has just been told that it is one, and so writes the segment too.
+      // The witnesses have just been told what they are, and so write the segment too.
       if (runUp != null && runUp.wantsCut() && ordering.isDone()) {
         runUp.onCutOrdered(now);
         ordering = shard.log(new Command.Cut());
@@ -205,13 +226,17 @@ public final class Followers {
   }
 
   /// See [SplitRunUp#look].
-  private boolean isSettled(Crew crew) {
+  private boolean isSettled(Crew crew, long now) {
     long written = ordering.isDone() ? SplitRunUp.writtenStamp(shard.history()) : 0;
     return written > 0
         && crew.allKeepUp(machine.group().appliedIndex())
-        && (crew.answering().isEmpty()
-            || crew.answering().stream()
-                .anyMatch(each -> Report.of(each).writtenStamp() >= written));
+        && crew.answering().stream()
+            .filter(Crew::holdsEngine)
+            .map(Report::of)
+            .allMatch(
+                each ->
+                    each.writtenStamp() >= written
+                        && takeover.lagNanos(each, now) <= IN_STEP.toNanos());
   }
 
   /// An heir that has not begun gets none while either node keeps positions waiting.
@@ -297,13 +322,11 @@ public final class Followers {
     } else {
       need = Need.STANDBY;
     }
-    Seen witness =
-        runUp != null && runUp.wantsJudge(now)
-            ? seen.stream().max(comparing(Seen::judges)).orElse(null)
-            : null;
+    boolean splitsSoon = runUp != null && runUp.wantsJudge(now);
     for (int i = 0; i < present.size(); i++) {
       Report report = Report.of(present.get(i));
-      Need own = seen.get(i).equals(witness) ? Need.EVERY_JUDGE : need;
+      boolean mayBegin = seen.get(i).hasCheckpoint() || report.judges();
+      Need own = splitsSoon && mayBegin ? Need.EVERY_JUDGE : need;
       Role role =
           report.savedStamp() > restartStamp ? Roles.roleOf(seen.get(i), seen, own) : Role.KEEPER;
       if (role != (report.judges() ? Role.STANDBY : Role.KEEPER)

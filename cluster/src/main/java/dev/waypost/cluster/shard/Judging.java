@@ -26,16 +26,18 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// A replica's engine through its life: it is founded, loaded or inherited, is taken to later rules
 /// and later generations of the catalog, and is split. The caller holds the [ShardState]'s monitor,
 /// but for the methods that only read.
 final class Judging {
-  /// Is given the engine of the slots that a split gives up, which may have more than those.
-  interface Parting {
-    void part(ShardEngine upper) throws IOException;
-  }
+  /// The devices that a split gives up.
+  ///
+  /// @param state may have more than those
+  /// @param slices if the engine is made of slices, which need no writing or reading to part
+  record Parted(Supplier<ShardEngine.Saved> state, @Nullable SlicedEngine slices) {}
 
   private final Spill spill;
   private Workers workers = Workers.ALONE;
@@ -157,21 +159,23 @@ final class Judging {
     zones = next;
   }
 
-  /// Keeps only the lower slots, but knows all devices until `parting` has returned. Returns the
-  /// engine of the others if that is made of slices, which need no writing or reading to part.
-  @Nullable SlicedEngine narrow(SlotRange lower, Parting parting) throws IOException {
+  /// Keeps only the lower slots, but knows all devices until `first` has run.
+  Parted narrow(SlotRange lower, Runnable first) throws IOException {
     dropAudited();
-    SlicedEngine upper = null;
+    Parted parted;
     if (engine() instanceof SlicedEngine sliced) {
-      upper = sliced.splitAt(lower.to(), parting::part);
+      SlicedEngine upper = sliced.splitAt(lower.to(), _ -> first.run());
+      parted = new Parted(upper::capture, upper);
     } else {
-      parting.part(engine());
+      ShardEngine.Saved whole = engine().capture();
+      parted = new Parted(() -> whole, null);
+      first.run();
       var bytes = new SpilledBytes(spill);
       engine().capture().writeTo(new BufferedOutputStream(bytes, 256 << 10));
       load(bytes.drain(), lower);
     }
     devices = engine().count(Counter.DEVICES);
-    return upper;
+    return parted;
   }
 
   ShardEngine engine() {

@@ -14,6 +14,7 @@ import dev.waypost.model.ByteWriter;
 /// @param digest of its state and alerts at `stamp`, which is -1 if it holds no engine
 /// @param saveStamp that of its [Save], or 0
 /// @param writtenStamp a witness's [SplitRunUp#writtenStamp], or 0
+/// @param slots how many it has, or 0 if it does not say
 public record Report(
     long catalogVersion,
     long wallMillis,
@@ -26,7 +27,8 @@ public record Report(
     long stamp,
     long digest,
     long saveStamp,
-    long writtenStamp) {
+    long writtenStamp,
+    int slots) {
 
   /// Where it would go on from, with its engine, its save or its checkpoint.
   long reachedStamp() {
@@ -53,6 +55,7 @@ public record Report(
         .i64(digest)
         .varint(saveStamp)
         .varint(writtenStamp)
+        .varint(slots)
         .toByteArray();
   }
 
@@ -69,7 +72,8 @@ public record Report(
         in.varint(),
         in.signed(),
         in.i64(),
-        in.hasMore() ? in.varint() : 0, // Release 0.5.0 has neither of these.
-        in.hasMore() ? in.varint() : 0);
+        in.hasMore() ? in.varint() : 0, // Release 0.5.0 has none of these.
+        in.hasMore() ? in.varint() : 0,
+        in.hasMore() ? in.count() : 0); // Nor has 0.6.0 this one.
   }
 }

@@ -22,7 +22,7 @@ final class Roles {
     /// A lone follower has no time to spare.
     NO_JUDGE,
     STANDBY,
-    /// Digests differ, and only a majority can say which is right.
+    /// Digests differ, and only a majority can say which is right. Or the shard is about to split.
     EVERY_JUDGE
   }
 
@@ -30,10 +30,20 @@ final class Roles {
   ///
   /// @param stamp see [Report#readyStamp]
   /// @param reachedStamp see [Report#reachedStamp]
-  record Candidate(Voter voter, long stamp, long reachedStamp, long catalogVersion) {
+  /// @param slots see [Report]
+  record Candidate(Voter voter, long stamp, long reachedStamp, long catalogVersion, int slots) {
     static Candidate of(Voter voter, Report report) {
       return new Candidate(
-          voter, report.readyStamp(), report.reachedStamp(), report.catalogVersion());
+          voter,
+          report.readyStamp(),
+          report.reachedStamp(),
+          report.catalogVersion(),
+          report.slots());
+    }
+
+    /// Whether the other has carried out a split that this one has not, and has no more to load.
+    boolean isSplitBehind(Candidate other) {
+      return other.slots > 0 && other.slots < slots && (other.stamp >= 0 || stamp < 0);
     }
   }
 
@@ -82,12 +92,17 @@ final class Roles {
   }
 
   /// The follower that would serve sooner than the elected replica. Of those that have about the
-  /// least to replay, it is the first that holds an engine or, if none does, the first of all.
-  /// `all` are in the order of the placement.
+  /// least to replay, it is the first that holds an engine or, if none does, the first of all. A
+  /// split that is yet to be carried out counts as much to replay. `all` are in the order of the
+  /// placement.
   static Optional<Voter> successor(Candidate elected, List<Candidate> all) {
-    List<Candidate> able =
+    List<Candidate> withZones =
         all.stream()
             .filter(each -> each.stamp() >= 0 || each.catalogVersion() >= elected.catalogVersion())
+            .toList();
+    List<Candidate> able =
+        withZones.stream()
+            .filter(each -> withZones.stream().noneMatch(each::isSplitBehind))
             .toList();
     long furthest = able.stream().mapToLong(Candidate::reachedStamp).max().orElse(0);
     List<Candidate> near =

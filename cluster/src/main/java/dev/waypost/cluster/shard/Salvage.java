@@ -78,7 +78,7 @@ final class Salvage implements LogViewer {
     if (!entry.commands().isEmpty() && entry.commands().getLast() instanceof Command.Split split) {
       splitOff = split.at() < part.to();
       if (!splitOff) {
-        state().splitAt(split.at(), null);
+        var _ = state().splitAt(split.at());
       }
     }
   }

@@ -72,6 +72,7 @@ public final class ShardMachine implements Machine {
   private final Helpers helpers;
   private final Gauges gauges;
   private final ReplicaFiles files;
+  private final Splitting splitting;
   private volatile @Nullable Shard shard;
   private volatile CompletableFuture<Void> stopping = new CompletableFuture<>();
   private volatile boolean judges;
@@ -90,6 +91,7 @@ public final class ShardMachine implements Machine {
     saves = new Saves(System::nanoTime, node.metrics().save);
     gauges = new Gauges(node.metrics());
     files = new ReplicaFiles(name, node);
+    splitting = new Splitting(node);
     ending = new OwnEnding(name, node.metrics());
     helpers =
         new Helpers(node.cores(), node.helping(), System::nanoTime, this::role, this::isBehind);
@@ -401,7 +403,9 @@ public final class ShardMachine implements Machine {
         awaited = null;
       }
     }
-
+    if (splitIn(entry) != null) {
+      group().sendHeartbeats(); // The new shard waits for a follower to hear of this commit.
+    }
     try (var _ = roomFor(entry, current)) {
       judge(index, entry, rows, length);
     }
@@ -413,10 +417,18 @@ public final class ShardMachine implements Machine {
     return APPLIED;
   }
 
+  @Override
+  public Optional<Sequel> takeSequel() {
+    return splitting.takeSequel();
+  }
+
+  /// See [Splitting#founding].
+  public CompletableFuture<Void> founding(int slot) {
+    return splitting.founding(slot);
+  }
+
   private EngineRoom.Lease roomFor(Entry entry, Shard current) throws IOException {
-    long engineBytes = current.footprint().bytes();
-    long bytes = (long) (engineBytes * current.state().partCopiedBy(entry));
-    bytes += splitIn(entry) == null ? 0 : EngineRoom.captureBytes(engineBytes);
+    long bytes = (long) (current.footprint().bytes() * current.state().partCopiedBy(entry));
     return bytes == 0
         ? EngineRoom.Lease.NONE
         : node.roles().room().awaitCopy(bytes, stopping::isDone);
@@ -446,8 +458,7 @@ public final class ShardMachine implements Machine {
       long workNanos = tookNanos + helpers.takeLentNanos();
       Command.Split split = splitIn(entry);
       if (split != null) {
-        group().sendHeartbeats(); // The new shard waits for a follower to hear of this commit.
-        Splitting.carryOut(split, current, judges, node);
+        splitting.carryOut(split, current, judges, stopping);
         gauges.count(state, false);
         weigh();
         checkpoints.onSplit(state.ledger().stamp());
@@ -521,6 +532,7 @@ public final class ShardMachine implements Machine {
 
   private Report ownReport() {
     Progress now = progress();
+    Shard current = shard;
     return new Report(
         node.catalog().version(),
         System.currentTimeMillis(),
@@ -533,7 +545,8 @@ public final class ShardMachine implements Machine {
         now.stamp(),
         now.digest(),
         saves.stamp(),
-        writtenStamp);
+        writtenStamp,
+        current == null ? 0 : current.slots().size());
   }
 
   @Override
@@ -573,6 +586,7 @@ public final class ShardMachine implements Machine {
   public void release() {
     shard = null;
     inheritance = null;
+    splitting.release();
     ending.drop();
     files.close();
     node.onChange().run();

@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -439,33 +440,24 @@ public final class ShardState {
         version, zones().editTimeMillis(version), reclassified, retired, hindered, entry.rules());
   }
 
-  /// Saves the state of the slots that a split gives up.
-  interface Founder {
-    void found(Image upper) throws IOException;
-  }
+  /// What a split has given up.
+  ///
+  /// @param image to be asked once, on any thread, before the slices are used
+  /// @param slices null for an engine that is not made of them
+  record Half(LogTally ledger, Supplier<Image> image, @Nullable SlicedEngine slices) {}
 
-  /// Gives up the slots from `at` on, once the founder has had their state. See [Judging#narrow].
-  @Nullable SlicedEngine splitAt(int at, @Nullable Founder founder) throws IOException {
+  /// Gives up the slots from `at` on. It writes nothing, and slices are captured only later.
+  Half splitAt(int at) throws IOException {
     var lower = new SlotRange(ledger.slots().from(), at);
+    LogTally upper = ledger.narrowedTo(new SlotRange(at, ledger.slots().to()));
     if (engine() instanceof SlicedEngine) {
       history.cut(); // Else the new shard would read the open segment back, only to cut it.
     }
-    return judging.narrow(
-        lower,
-        upper -> {
-          found(at, founder, upper);
-          narrow(lower);
-        });
-  }
-
-  /// @param upper has the devices from `at` on, and may have more
-  private void found(int at, @Nullable Founder founder, ShardEngine upper) throws IOException {
-    if (founder != null) {
-      LogTally tally = ledger.narrowedTo(new SlotRange(at, ledger.slots().to()));
-      var image = new Image(tally, captureNotes(), history.checkpoint(), upper.capture());
-      founder.found(image);
-      image.engine().release();
-    }
+    Map<String, byte[]> saved = captureNotes();
+    CompletableFuture<Manifest> manifest = history.checkpoint();
+    Judging.Parted parted = judging.narrow(lower, () -> narrow(lower));
+    return new Half(
+        upper, () -> new Image(upper, saved, manifest, parted.state().get()), parted.slices());
   }
 
   /// The engine must lose its devices only after this, or they would be refused as new ones.

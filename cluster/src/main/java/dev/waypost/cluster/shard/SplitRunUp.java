@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 /// What the owner of a large shard sees to before it logs a split, since the new shard has no owner
 /// until a follower has applied that too. First every follower takes a checkpoint that ends a
 /// segment, so that the split has little history to write and a keeper little log to judge. Then
-/// one of them must be judging. That can take long, so last the owner and that follower write the
+/// they must be judging, and no node may be late. That can take long, so last they all write the
 /// positions since as a segment too. For one thread at a time. Times are by [System#nanoTime].
 final class SplitRunUp {
+  /// After this, one follower that judges is enough, and the nodes may be late.
+  static final Duration FOR_ALL = Duration.ofSeconds(20);
+
   /// A split that waits for ever would be worse than a slow one.
-  static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final Duration PATIENCE = Duration.ofMinutes(1);
 
   /// A split that fails is tried again and again, and must not call for a checkpoint each time.
   static final Duration LASTS = Duration.ofSeconds(10);
@@ -27,7 +30,7 @@ final class SplitRunUp {
   private final long startNanos;
   private long readyNanos;
   private boolean isShipped;
-  private boolean hasJudge;
+  private boolean mayBegin;
   private boolean isCut;
   private long cutNanos;
 
@@ -42,12 +45,18 @@ final class SplitRunUp {
   }
 
   /// @param savedStamp that of the owner's checkpoint
-  /// @param isSettled whether owner and witness have written all that has ended, and all keep up
-  void look(long savedStamp, List<Seen> followers, boolean isSettled, long now) {
-    isShipped |= savedStamp > startStamp && followers.stream().allMatch(Seen::hasCheckpoint);
-    hasJudge = followers.isEmpty() || followers.stream().anyMatch(Seen::warm);
+  /// @param isCalm whether its node and the followers' keep up with their own shards
+  /// @param isSettled whether it and the followers that judge are in step, and have written all
+  ///   that has ended
+  void look(long savedStamp, List<Seen> followers, boolean isCalm, boolean isSettled, long now) {
+    boolean takesLess = now - startNanos > FOR_ALL.toNanos();
+    long shipped = followers.stream().filter(Seen::hasCheckpoint).count();
+    long warm = followers.stream().filter(Seen::warm).count();
+    int needed = takesLess ? Math.min(1, followers.size()) : followers.size();
+    isShipped |= savedStamp > startStamp && shipped >= needed;
+    mayBegin = warm >= needed && (isCalm || takesLess);
     boolean isWritten = isCut && (isSettled || now - cutNanos > WRITING.toNanos());
-    if (!ready.isDone() && ((isWritten && hasJudge) || now - startNanos > PATIENCE.toNanos())) {
+    if (!ready.isDone() && ((isWritten && mayBegin) || now - startNanos > PATIENCE.toNanos())) {
       readyNanos = now;
       ready.complete(null);
     }
@@ -61,13 +70,13 @@ final class SplitRunUp {
     return !ready.isDone() && savedStamp <= startStamp;
   }
 
-  /// Whether a follower must judge now, though its node would rather not.
+  /// Whether the followers must judge now, though their nodes would rather not.
   boolean wantsJudge(long now) {
     return isShipped && !isStale(now);
   }
 
   boolean wantsCut() {
-    return !ready.isDone() && isShipped && hasJudge && !isCut;
+    return !ready.isDone() && isShipped && mayBegin && !isCut;
   }
 
   void onCutOrdered(long now) {

@@ -1,6 +1,8 @@
 package dev.waypost.cluster.shard;
 
 import dev.waypost.cluster.control.GroupPlacement;
+import dev.waypost.cluster.raft.Machine;
+import dev.waypost.cluster.raft.NotLeaderException;
 import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.raft.Voter;
 import dev.waypost.engine.ShardEngine;
@@ -9,56 +11,113 @@ import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Carries out a [Command.Split] on one replica.
+/// Carries out one replica's [Command.Split]s.
 ///
-/// Every replica cuts at the same entry, so the founders of the new shard start out equal. The new
-/// replica is on disk before the old one gives up its slots. A crash at any step leads back here,
-/// since the entry is applied again until a checkpoint follows.
+/// Every replica cuts at the same entry, so the founders of the new shard start out equal. The old
+/// shard goes on at once, and the new one's files are the entry's [Machine.Sequel]. So a crash at
+/// any step leads back here, and the new replica takes no entry until its files are on disk.
 final class Splitting {
   private static final Logger LOG = LoggerFactory.getLogger(Splitting.class);
 
-  private Splitting() {}
+  private final Surroundings node;
+
+  /// By the new shard's first slot. Each completes when its files have been written, or have
+  /// failed.
+  private final Map<Integer, CompletableFuture<Void>> founding = new ConcurrentHashMap<>();
+
+  private Machine.@Nullable Sequel sequel;
+
+  Splitting(Surroundings node) {
+    this.node = node;
+  }
 
   /// The caller holds the state's monitor.
   ///
   /// @param judges whether the new replica should start with an engine, as the old one has
-  static void carryOut(Command.Split split, Shard shard, boolean judges, Surroundings node)
+  /// @param stopping completes when the replica stops
+  void carryOut(Command.Split split, Shard shard, boolean judges, Future<?> stopping)
       throws IOException {
     long startNanos = System.nanoTime();
     ShardState state = shard.state();
     SlotRange whole = shard.slots();
+    long captureBytes = EngineRoom.captureBytes(shard.footprint().bytes());
     Voter self = node.raft().storedVoter(shard.group());
-    boolean isFounder = split.founders().contains(self);
-    LogTally upper = state.ledger().narrowedTo(new SlotRange(split.at(), whole.to()));
-    SlicedEngine slices =
-        state.splitAt(
-            split.at(),
-            isFounder
-                ? image ->
-                    found(
-                        node.raft(),
-                        image.preamble(),
-                        state.history().folder(),
-                        image.engine(),
-                        split.founders(),
-                        self)
-                : null);
-    if (isFounder) {
-      node.onFounded()
-          .accept(
-              GroupPlacement.shardGroup(split.at()),
-              judges && slices != null
-                  ? new Inheritance(slices, upper, state.zones(), shard.isOwner())
-                  : null);
+    if (!split.founders().contains(self)) {
+      var _ = state.splitAt(split.at());
+      LOG.info("Shard {} has split at slot {}", whole, split.at());
+      return;
     }
-    LOG.info(
-        "Shard {} has split at slot {}, in {} ms",
-        whole,
-        split.at(),
-        (System.nanoTime() - startNanos) / 1_000_000);
+    // Before the slots narrow, or the node could start the new shard blank.
+    var founded = new CompletableFuture<Void>();
+    founding.put(split.at(), founded);
+    ShardState.Half half = state.splitAt(split.at());
+    SlicedEngine slices = half.slices();
+    Inheritance inheritance =
+        judges && slices != null
+            ? new Inheritance(slices, half.ledger(), state.zones(), shard.isOwner())
+            : null;
+    long stoodMillis = millisSince(startNanos);
+    sequel =
+        () -> {
+          try (var _ = node.roles().room().awaitCopy(captureBytes, stopping::isDone)) {
+            found(half.image().get(), state.history().folder(), split.founders(), self);
+          } catch (IOException | RuntimeException | Error e) {
+            founded.completeExceptionally(e);
+            throw e;
+          }
+          node.onFounded().accept(GroupPlacement.shardGroup(split.at()), inheritance);
+          founded.complete(null);
+          founding.remove(split.at());
+          LOG.info(
+              "Shard {} has split at slot {}, in {} ms, of which it stood for {}",
+              whole,
+              split.at(),
+              millisSince(startNanos),
+              stoodMillis);
+        };
+  }
+
+  private static long millisSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1_000_000;
+  }
+
+  /// For the thread that applies entries.
+  Optional<Machine.Sequel> takeSequel() {
+    Optional<Machine.Sequel> taken = Optional.ofNullable(sequel);
+    sequel = null;
+    return taken;
+  }
+
+  /// Completes once this replica owes the shard that begins at this slot no files.
+  CompletableFuture<Void> founding(int slot) {
+    return founding.getOrDefault(slot, CompletableFuture.completedFuture(null));
+  }
+
+  /// The replica has stopped, and will apply again what it has not finished.
+  void release() {
+    sequel = null;
+    var why = new NotLeaderException("the replica stopped amid a split");
+    founding.values().forEach(each -> each.completeExceptionally(why));
+    founding.clear();
+  }
+
+  private void found(
+      ShardState.Image image, SegmentFolder segments, List<Voter> founders, Voter self)
+      throws IOException {
+    try {
+      found(node.raft(), image.preamble(), segments, image.engine(), founders, self);
+    } finally {
+      image.engine().release();
+    }
   }
 
   /// Writes the files of one founder of a new shard, unless the node has that shard already. The

@@ -13,17 +13,23 @@ import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.raft.NotLeaderException;
+import dev.waypost.cluster.raft.RaftHost;
 import dev.waypost.cluster.shard.Shard;
 import dev.waypost.engine.CurrentEngine;
 import dev.waypost.engine.Engine;
 import dev.waypost.model.SlotRange;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +39,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /// Splits of a shard that is large enough to have slices.
 @Execution(ExecutionMode.CONCURRENT)
@@ -107,12 +114,7 @@ class SplitTest {
     "28, BYTES, 20001"
   })
   void aPowerCutOfAllNodesAmidASplitLosesNothing(int syncs, Loss loss, int slot) throws Exception {
-    SyncAgent.install(ByteBuddyAgent.install());
-    for (NodeId id : IDS) {
-      disks.put(id, new FaultyDisk(directory.resolve(id.text()), directory.resolve(id + "-disk")));
-      disks.get(id).attach();
-    }
-    start(1_200);
+    startOnFaultyDisks();
     Shards owner = cluster.nodes.get(cluster.owner(FIRST)).shards();
     assertThat(slicesOf(owner.local(FIRST))).hasSizeBetween(4, 8);
 
@@ -125,17 +127,97 @@ class SplitTest {
               return disks.values().stream().filter(FaultyDisk::hangs).count() >= 2;
             });
     disks.values().forEach(FaultyDisk::failSyncs);
-    IDS.parallelStream().forEach(cluster::stop);
     split.cancel(false);
-    for (NodeId id : IDS) {
-      disks.get(id).cutPower(loss, new Random(syncs));
-      disks.get(id).attach();
-      cluster.start(id);
-    }
+    cutPower(loss, syncs);
 
     splitAt(slot);
     trucks.drive(2);
     assertComplete();
+  }
+
+  /// Segments are written under their folder's monitor, and the new shard's files wait for those.
+  @ParameterizedTest
+  @EnumSource(names = {"EVERYTHING", "NAMES"})
+  void theOldShardGoesOnBeforeTheNewOneHasFilesAndAPowerCutThenLosesNothing(Loss loss)
+      throws Exception {
+    startOnFaultyDisks();
+    var lower = new SlotRange(0, MIDDLE);
+    List<Shard> replicas = IDS.stream().map(id -> cluster.replica(id, FIRST)).toList();
+
+    synchronized (replicas.get(0).history().folder()) {
+      synchronized (replicas.get(1).history().folder()) {
+        synchronized (replicas.get(2).history().folder()) {
+          await()
+              .ignoreExceptions()
+              .until(
+                  () -> {
+                    Shards owner = cluster.nodes.get(cluster.owner(FIRST)).shards();
+                    var _ = owner.split(FIRST, MIDDLE);
+                    return owner.local(FIRST).slots().equals(lower);
+                  });
+          trucks.beginRound(lower);
+          for (NodeId id : IDS) {
+            var _ = cluster.nodes.get(id).raft().group(FIRST).checkpoint();
+            assertThat(cluster.nodes.get(id).raft().stored()).containsExactly(FIRST);
+          }
+          disks.values().forEach(FaultyDisk::failSyncs);
+        }
+      }
+    }
+    cutPower(loss, 1);
+
+    splitAt(MIDDLE);
+    trucks.endRound(new SlotRange(MIDDLE, SlotRange.SLOTS));
+    trucks.drive(1);
+    assertComplete();
+  }
+
+  /// That checkpoint would stand in for the split, which the replica would then never finish.
+  @Test
+  void aReplicaThatCannotWriteTheNewShardsFilesTakesNoLaterCheckpointUntilItHas() throws Exception {
+    start(1_200);
+    NodeId owner = cluster.owner(FIRST);
+    NodeId hindered = IDS.stream().filter(id -> !id.equals(owner)).findFirst().orElseThrow();
+    RaftHost raft = cluster.nodes.get(hindered).raft();
+    Path drafts = raft.directory().resolve("passing");
+    Files.deleteIfExists(drafts);
+    Files.createFile(drafts);
+
+    splitAt(MIDDLE);
+    trucks.drive(1);
+    Set<Shard> runs = new HashSet<>();
+    await()
+        .until(
+            () -> {
+              Optional.ofNullable(cluster.nodes.get(hindered).shards().local(FIRST))
+                  .ifPresent(runs::add);
+              return runs.size() > 2;
+            });
+    try (InputStream checkpoint = RaftHost.openCheckpointIn(raft.folder(FIRST))) {
+      assertThat(cluster.any().slotsAt(checkpoint)).isEqualTo(SlotRange.ALL);
+    }
+    Files.delete(drafts);
+
+    trucks.drive(1);
+    assertComplete();
+  }
+
+  private void startOnFaultyDisks() throws IOException {
+    SyncAgent.install(ByteBuddyAgent.install());
+    for (NodeId id : IDS) {
+      disks.put(id, new FaultyDisk(directory.resolve(id.text()), directory.resolve(id + "-disk")));
+      disks.get(id).attach();
+    }
+    start(1_200);
+  }
+
+  private void cutPower(Loss loss, int seed) throws IOException {
+    IDS.parallelStream().forEach(cluster::stop);
+    for (NodeId id : IDS) {
+      disks.get(id).cutPower(loss, new Random(seed));
+      disks.get(id).attach();
+      cluster.start(id);
+    }
   }
 
   private void splitAt(int slot) {

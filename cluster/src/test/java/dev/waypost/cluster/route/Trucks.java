@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /// Trucks that cross the edge of one zone with each position, so each position is one alert.
@@ -48,20 +49,33 @@ final class Trucks {
   void drive(int more) {
     for (int i = 0; i < more; i++) {
       int seq = ++rounds;
-      await()
-          .ignoreExceptions()
-          .until(
-              () -> {
-                for (SlotRange slots : cluster.any().ranges()) {
-                  long stream = ThreadLocalRandom.current().nextLong();
-                  cluster
-                      .any()
-                      .append(slots, stream, 0, Origin.anonymous(0), rows(slots, seq))
-                      .join();
-                }
-                return true;
-              });
+      untilSaved(() -> cluster.any().ranges(), seq);
     }
+  }
+
+  /// Sends the next round's positions of one shard only.
+  void beginRound(SlotRange slots) {
+    untilSaved(() -> List.of(slots), rounds + 1);
+  }
+
+  void endRound(SlotRange rest) {
+    untilSaved(() -> List.of(rest), ++rounds);
+  }
+
+  private void untilSaved(Supplier<List<SlotRange>> shards, int seq) {
+    await()
+        .ignoreExceptions()
+        .until(
+            () -> {
+              for (SlotRange slots : shards.get()) {
+                long stream = ThreadLocalRandom.current().nextLong();
+                cluster
+                    .any()
+                    .append(slots, stream, 0, Origin.anonymous(0), rows(slots, seq))
+                    .join();
+              }
+              return true;
+            });
   }
 
   byte[] rows(SlotRange slots, int seq) {

@@ -59,8 +59,8 @@ class RolesTest {
   void anElectedReplicaHandsOverToAWarmerOneAndNeverBack() {
     for (long stampOfA : new long[] {-1, 0, MINUTE_MICROS}) {
       for (long stampOfB : new long[] {-1, 0, MINUTE_MICROS}) {
-        Candidate a = new Candidate(A, stampOfA, Math.max(0, stampOfA), 1);
-        Candidate b = new Candidate(B, stampOfB, Math.max(0, stampOfB), 1);
+        Candidate a = new Candidate(A, stampOfA, Math.max(0, stampOfA), 1, 0);
+        Candidate b = new Candidate(B, stampOfB, Math.max(0, stampOfB), 1, 0);
         assertThat(Roles.successor(a, List.of(a, b)).isPresent()).isEqualTo(stampOfB > stampOfA);
         assertThat(Roles.successor(b, List.of(a, b)).isPresent())
             .isEqualTo(stampOfA > stampOfB || stampOfB < 0);
@@ -70,16 +70,32 @@ class RolesTest {
 
   @Test
   void afterARestartTheReplicaWithTheLeastToReplayLeads() {
-    Candidate old = new Candidate(A, -1, MINUTE_MICROS, 1);
-    Candidate replaying = new Candidate(A, MINUTE_MICROS, MINUTE_MICROS, 1);
-    Candidate saved = new Candidate(B, -1, 2 * MINUTE_MICROS, 1);
-    Candidate lackingZones = new Candidate(B, -1, 2 * MINUTE_MICROS, 0);
+    Candidate old = new Candidate(A, -1, MINUTE_MICROS, 1, 0);
+    Candidate replaying = new Candidate(A, MINUTE_MICROS, MINUTE_MICROS, 1, 0);
+    Candidate saved = new Candidate(B, -1, 2 * MINUTE_MICROS, 1, 0);
+    Candidate lackingZones = new Candidate(B, -1, 2 * MINUTE_MICROS, 0, 0);
 
     assertThat(Roles.successor(old, List.of(old, saved))).contains(B);
     assertThat(Roles.successor(replaying, List.of(replaying, saved))).contains(B);
     assertThat(Roles.successor(saved, List.of(old, saved))).isEmpty();
     assertThat(Roles.successor(saved, List.of(replaying, saved))).isEmpty();
     assertThat(Roles.successor(old, List.of(old, lackingZones))).isEmpty();
+  }
+
+  @Test
+  void aReplicaWithASplitToCarryOutLeadsOnlyIfTheOtherHasMoreToLoad() {
+    Candidate before = new Candidate(A, MINUTE_MICROS, MINUTE_MICROS, 1, 200);
+    Candidate unloadedBefore = new Candidate(A, -1, MINUTE_MICROS, 1, 200);
+    Candidate after = new Candidate(B, MINUTE_MICROS + 1, MINUTE_MICROS + 1, 1, 100);
+    Candidate unloadedAfter = new Candidate(B, -1, MINUTE_MICROS + 1, 1, 100);
+    Candidate ofOldRelease = new Candidate(B, MINUTE_MICROS + 1, MINUTE_MICROS + 1, 1, 0);
+
+    assertThat(Roles.successor(before, List.of(before, after))).contains(B);
+    assertThat(Roles.successor(after, List.of(before, after))).isEmpty();
+    assertThat(Roles.successor(unloadedBefore, List.of(unloadedBefore, unloadedAfter))).contains(B);
+    assertThat(Roles.successor(unloadedAfter, List.of(unloadedBefore, unloadedAfter))).isEmpty();
+    assertThat(Roles.successor(before, List.of(before, unloadedAfter))).isEmpty();
+    assertThat(Roles.successor(before, List.of(before, ofOldRelease))).isEmpty();
   }
 
   private static List<Voter> judges(Need need, Seen... followers) {

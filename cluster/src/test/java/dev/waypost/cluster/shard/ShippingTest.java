@@ -15,7 +15,7 @@ class ShippingTest {
   private long keepersStamp;
 
   private static Report follower(boolean judges, long savedStamp) {
-    return new Report(0, 0, false, 4, 1, false, judges, savedStamp, -1, 0, 0, 0);
+    return new Report(0, 0, false, 4, 1, false, judges, savedStamp, -1, 0, 0, 0, 0);
   }
 
   private boolean keeperGets(long stamp, long neededStamp, long bytes, Report other, int later) {

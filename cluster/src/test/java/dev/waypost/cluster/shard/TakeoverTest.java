@@ -19,7 +19,7 @@ class TakeoverTest {
   }
 
   private static Report follower(int cores, double slowness, long savedStamp, long stamp) {
-    return new Report(0, 0, false, cores, slowness, false, true, savedStamp, stamp, 0, 0, 0);
+    return new Report(0, 0, false, cores, slowness, false, true, savedStamp, stamp, 0, 0, 0, 0);
   }
 
   @Test

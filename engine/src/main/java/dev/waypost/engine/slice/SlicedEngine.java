@@ -12,6 +12,7 @@ import dev.waypost.model.AlertWriter;
 import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Outcome;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Provision;
 import dev.waypost.model.Reclassification;
 import dev.waypost.model.Rules;
 import dev.waypost.model.SlotRange;
@@ -48,6 +49,13 @@ public final class SlicedEngine implements CurrentEngine {
   /// A slice that has more is halved alone, at one tick in so many.
   private static final int TICKS_BETWEEN_LARGE_HALVINGS = 8;
 
+  /// After a split both shards have rows to catch up on. So a large one halves a slice only once in
+  /// so many ticks, until none is left to halve.
+  public static final int TICKS_OF_REST = 48;
+
+  /// A shard is large for that if it has so many times the devices of a slice that stays whole.
+  private static final int RESTS_ABOVE = 64;
+
   private final Deal deal = new Deal();
   private final SlicedQueries queries;
   private final Common common;
@@ -62,7 +70,11 @@ public final class SlicedEngine implements CurrentEngine {
   private int fewDevices = FEW_DEVICES;
   private long ticks;
 
-  private SlicedEngine(Common common, long ticks, Spill spill, Workers workers) {
+  /// The ticks until the next halving after a split, or 0.
+  private int rest;
+
+  private SlicedEngine(Common common, long ticks, int rest, Spill spill, Workers workers) {
+    this.rest = rest;
     this.common = common;
     this.ticks = ticks;
     this.spill = spill;
@@ -76,7 +88,7 @@ public final class SlicedEngine implements CurrentEngine {
     Common common = Common.takenFrom(whole.pipeline());
     common.setSlices(new Slices(List.of(new Slice(slots, whole, common))));
     common.meter.gather();
-    return new SlicedEngine(common, 0, whole.pipeline().world.spill, workers);
+    return new SlicedEngine(common, 0, 0, whole.pipeline().world.spill, workers);
   }
 
   /// Whether a saved state that begins with this byte is for [#restore].
@@ -89,7 +101,7 @@ public final class SlicedEngine implements CurrentEngine {
       ZoneCatalog zones, Spill spill, InputStream in, SlotRange keep, Workers workers)
       throws IOException {
     SlicedState.Loaded loaded = SlicedState.read(zones, spill, in, keep, workers);
-    return new SlicedEngine(loaded.common(), loaded.ticks(), spill, workers);
+    return new SlicedEngine(loaded.common(), loaded.ticks(), loaded.rest(), spill, workers);
   }
 
   /// Has slices halved from another size on. Every replica must be told the same.
@@ -177,13 +189,18 @@ public final class SlicedEngine implements CurrentEngine {
 
   /// The part of its devices that the next tick will copy, if that halves a large slice, or else 0.
   public double partHalvedNext() {
-    Slice next = (ticks + 1) % TICKS_BETWEEN_LARGE_HALVINGS == 0 ? nextToHalve() : null;
+    boolean isItsTurn = rest > 0 ? rest == 1 : (ticks + 1) % TICKS_BETWEEN_LARGE_HALVINGS == 0;
+    Slice next = isItsTurn ? nextToHalve() : null;
     return next == null || next.devices() <= DEVICES_HALVED_IN_TICK
         ? 0
         : (double) next.devices() / count(Counter.DEVICES);
   }
 
   private void halveSome() throws IOException {
+    if (rest > 0) {
+      halveIfRested();
+      return;
+    }
     long halved = 0;
     for (Slice next = nextToHalve(); next != null; next = nextToHalve()) {
       boolean isItsTurn = halved == 0 && ticks % TICKS_BETWEEN_LARGE_HALVINGS == 0;
@@ -191,8 +208,25 @@ public final class SlicedEngine implements CurrentEngine {
       if (halved > DEVICES_HALVED_IN_TICK && !isItsTurn) {
         return;
       }
-      cut(next, next.slots.split(2).getLast().from());
+      halve(next);
     }
+  }
+
+  private void halveIfRested() throws IOException {
+    Slice next = --rest == 0 ? nextToHalve() : null;
+    if (next != null) {
+      halve(next);
+      rest = nextToHalve() == null ? 0 : TICKS_OF_REST;
+    }
+  }
+
+  private void restAfterSplit(int length) {
+    boolean isLarge = count(Counter.DEVICES) > (long) RESTS_ABOVE * fewDevices;
+    rest = isLarge && common.world.has(Provision.SLICES_REST_AFTER_A_SPLIT) ? length : 0;
+  }
+
+  private void halve(Slice whole) throws IOException {
+    cut(whole, whole.slots.split(2).getLast().from());
   }
 
   private @Nullable Slice nextToHalve() {
@@ -236,11 +270,13 @@ public final class SlicedEngine implements CurrentEngine {
             common.meter.giveUp(upper.slots().size(), all.slots().size()));
     copy.setSlices(upper);
     copy.meter.gather();
-    var heir = new SlicedEngine(copy, ticks, spill, workers).halvingAbove(fewDevices);
+    var heir = new SlicedEngine(copy, ticks, 0, spill, workers).halvingAbove(fewDevices);
+    heir.restAfterSplit(3 * TICKS_OF_REST / 2); // The two are on the same node, and so take turns.
     first.accept(heir);
     common.setSlices(all.within(new SlotRange(all.slots().from(), slot)));
     common.meter.gather();
     shareSpill();
+    restAfterSplit(TICKS_OF_REST);
     return heir;
   }
 
@@ -271,7 +307,7 @@ public final class SlicedEngine implements CurrentEngine {
                 i ->
                     new Slice(
                         old.get(i).slots, old.get(i).engine.moveTo(next, survivors), moved))));
-    var engine = new SlicedEngine(moved, ticks, spill, workers).halvingAbove(fewDevices);
+    var engine = new SlicedEngine(moved, ticks, rest, spill, workers).halvingAbove(fewDevices);
     System.arraycopy(formerCounts, 0, engine.formerCounts, 0, formerCounts.length);
     return engine;
   }
@@ -329,12 +365,12 @@ public final class SlicedEngine implements CurrentEngine {
 
   @Override
   public Saved capture() {
-    return new SlicedState(ticks, common, workers, false);
+    return new SlicedState(ticks, rest, common, workers, false);
   }
 
   @Override
   public Saved audit() {
-    return new SlicedState(ticks, common, workers, true);
+    return new SlicedState(ticks, rest, common, workers, true);
   }
 
   @Override

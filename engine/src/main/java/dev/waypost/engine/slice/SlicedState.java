@@ -25,23 +25,26 @@ import java.util.Queue;
 ///
 /// ```
 /// state: u8 128 | parcel of the head | parcel of the common engine | a parcel for each slice
-/// head:  varint ticks | the shared meter | varint slices | the slots of each
+/// head:  varint ticks | the shared meter | varint slices | the slots of each | varint rest, if any
 /// ```
 final class SlicedState implements ShardEngine.Saved {
   static final int FORM = 0x80;
 
   /// What has been loaded.
-  record Loaded(long ticks, Common common) {}
+  record Loaded(long ticks, int rest, Common common) {}
 
   private final List<ShardEngine.Saved> parts = new ArrayList<>();
 
   /// @param audits whether all the state goes into the digest first
-  SlicedState(long ticks, Common common, Workers workers, boolean audits) {
+  SlicedState(long ticks, int rest, Common common, Workers workers, boolean audits) {
     Slices slices = common.current();
     var head = new ByteWriter().varint(ticks);
     common.meter.writeTo(head);
     head.varint(slices.size());
     slices.all().forEach(slice -> slice.slots.writeTo(head));
+    if (rest > 0) {
+      head.varint(rest);
+    }
     parts.add(out -> out.write(head.array(), 0, head.size()));
     var captured = new ShardEngine.Saved[slices.size()];
     workers.atOnce().forEach(slices.size(), i -> captured[i] = take(slices.get(i).engine, audits));
@@ -91,6 +94,7 @@ final class SlicedState implements ShardEngine.Saved {
               saved.isEmpty() ? Math.min(own.from(), keep.from()) : own.from(),
               left == 1 ? Math.max(own.to(), keep.to()) : own.to()));
     }
+    int rest = head.hasMore() ? head.count() : 0;
     InputStream shared = Parcel.read(in, Spill.HEAP).open();
     var common = new Common(Engine.restore(zones, Spill.HEAP, shared, SlotRange.ALL), meter);
     var reader = new Reader(in, saved, spill, keep);
@@ -102,7 +106,7 @@ final class SlicedState implements ShardEngine.Saved {
     if (!isWhole) {
       meter.gather();
     }
-    return new Loaded(ticks, common);
+    return new Loaded(ticks, rest, common);
   }
 
   /// Threads take turns to read a parcel, and load it while the others read theirs.

@@ -8,6 +8,7 @@ import dev.waypost.cluster.membership.report.Splitter;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.cluster.peer.Peers;
 import dev.waypost.cluster.raft.RaftGroup;
+import dev.waypost.cluster.shard.Shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class HandOvers {
   private final Splitter shards;
   private final Map<String, Long> handedOverNanos = new ConcurrentHashMap<>();
   private final Retreats retreats = new Retreats();
+  private final Departures departures = new Departures();
 
   HandOvers(NodeId self, Reports reports, AddressBook directory, Splitter shards) {
     this.shards = shards;
@@ -55,6 +57,20 @@ final class HandOvers {
             .filter(node -> shards.isWarm(group, node))
             .toList();
     handOver(group, preferred, report -> report.hasRoomFor(group.name()));
+  }
+
+  /// For a node that is to lose its replica. A large shard would stand still for seconds on a node
+  /// that has to load it, so it stays a while for one that is ready.
+  void leave(RaftGroup group, List<NodeId> candidates) {
+    boolean isLarge = shards.devicesOf(group.name()) >= Shard.LARGE_DEVICES;
+    departures
+        .successor(
+            group.name(),
+            group.term(),
+            candidates,
+            node -> !isLarge || shards.isWarm(group, node),
+            System.nanoTime())
+        .ifPresent(node -> Peers.await(group.transferLeadership(node)));
   }
 
   /// For a node that is slow to get entries saved: has the others elect a leader, if one of them

@@ -215,7 +215,7 @@ public final class Mover {
     }
     if (!wanted.contains(self)) {
       List<NodeId> roomy = those(current, heard, report -> report.hasRoomFor(group.name()));
-      Peers.await(group.transferLeadership((roomy.isEmpty() ? current : roomy).getFirst()));
+      handOvers.leave(group, roomy.isEmpty() ? current : roomy);
       return Optional.empty();
     }
     if (voters.size() > wanted.size()) {
