@@ -24,10 +24,6 @@ public final class Planner {
   private static final int MAX_SENDING = 3;
   private static final int MAX_SPLITTING = 2;
 
-  /// A shard with too many devices stops for seconds to split, so only one in this many does at
-  /// once.
-  private static final int SHARDS_PER_LARGE_SPLIT = 16;
-
   /// Raft costs CPU per group, so a growing cluster moves shards apart before it makes more.
   private static final int MAX_SHARDS_TO_SPLIT_ON = 12;
 
@@ -273,23 +269,13 @@ public final class Planner {
   private void splitIfAllowed(GroupPlacement shard) {
     if (layout.busy() < maxBusy
         && shard.replicas().stream().allMatch(this::hasRoomToSplit)
-        && (!isLarge(shard) || shard.replicas().stream().allMatch(layout::isAtRest))
-        && (!hasTooManyDevices(shard) || mayStopAnother())) {
+        && (!isLarge(shard) || shard.replicas().stream().allMatch(layout::isAtRest))) {
       layout.change(shard.splittingAt(shard.slots().split(2).getLast().from()));
     }
   }
 
   private boolean isLarge(GroupPlacement shard) {
     return shard.slots().size() > quickSlots;
-  }
-
-  private boolean mayStopAnother() {
-    long shards = layout.placements().stream().filter(GroupPlacement::isShard).count();
-    long splitting =
-        layout.placements().stream()
-            .filter(each -> each.splitAt() != 0 && layout.hasQuorum(each))
-            .count();
-    return splitting < Math.max(1, shards / SHARDS_PER_LARGE_SPLIT);
   }
 
   /// Devices are spread evenly over the slots. No round begins that the nodes lack the room for.

@@ -73,14 +73,16 @@ class PlannerTest {
   }
 
   @Test
-  void shardsThatAreFullOfDevicesSplitOneAtATime() {
+  void shardsThatAreFullOfDevicesSplitOneAtATimeOnEachNode() {
     PlannerSimulation cluster = new PlannerSimulation(2, 12, node -> "rack-" + node % 3).settle();
 
     assertThat(
             Planner.plan(
                 cluster.view, cluster.health.withDevices(40_000_000), Planner.Scope.BALANCE))
         .filteredOn(next -> next.splitAt() != 0)
-        .hasSize(1);
+        .hasSizeBetween(2, 4)
+        .flatMap(GroupPlacement::replicas)
+        .doesNotHaveDuplicates();
   }
 
   @Test
