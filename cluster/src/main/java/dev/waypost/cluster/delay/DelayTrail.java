@@ -41,7 +41,12 @@ final class DelayTrail {
   }
 
   private long lagNanos;
+
+  // What has not been forgiven of an outage, and all of it.
   private long outageNanos;
+  private long wholeOutageNanos;
+
+  private long statedNanos;
   private boolean awaitsRows;
   private long delayNanos;
   private boolean rising;
@@ -60,15 +65,20 @@ final class DelayTrail {
   /// shown their age, or none are expected any more.
   void afterOutage(long nanos) {
     outageNanos = nanos;
+    wholeOutageNanos = nanos;
     awaitsRows = true;
   }
 
   /// The newest rows that have been logged are this old.
+  ///
+  /// Waits begin from those, so a sender that is ahead lengthens the others' by as much. That much
+  /// of the outage is forgiven and stood for again, which takes less while senders are catching up.
   void onRows(long ageNanos) {
     if (awaitsRows && ageNanos < Holdup.LONGEST.toNanos()) {
       awaitsRows = false;
       forgiveOutage(ageNanos);
     }
+    outageNanos = Math.clamp(wholeOutageNanos - (statedNanos - ageNanos), 0, outageNanos);
   }
 
   void onOutageOver() {
@@ -109,6 +119,7 @@ final class DelayTrail {
   /// Returns how much of a step counts against waits, which is `mostNanos` at most.
   long advance(Lateness late, long stepNanos, long mostNanos, long nowNanos) {
     watchPeaks(Math.min(late.nanos(), Holdup.LONGEST.toNanos()), nowNanos);
+    statedNanos = late.statedNanos();
     long owedNanos =
         Math.max(owed(late.statedNanos(), lagNanos()), owed(late.otherNanos(), lagNanos));
     stood = 2 * owedNanos > stepNanos;
@@ -121,7 +132,7 @@ final class DelayTrail {
             ? 0
             : Math.min(lagNanos + stepNanos - countNanos, allowedNanos);
     if (awaitsRows) {
-      outageNanos = trueLagNanos - lagNanos;
+      afterOutage(trueLagNanos - lagNanos);
     } else {
       forgiveOutage(late.statedNanos());
     }

@@ -128,6 +128,39 @@ class WaitClockTest {
     assertThat(counted("many7", run(3_000, both))).isEqualTo(3_000);
   }
 
+  /// Standing for the whole outage again would take that time over the rate.
+  @ParameterizedTest
+  @CsvSource({"8000,4,5000", "12000,2,2000", "12000,2,12000", "20000,1.5,9000", "60000,1.2,3000"})
+  void sendersThatCatchUpUnevenlyAreStoodForOnlyAsFarAsTheyAreApart(
+      long outMillis, double rate, long apartMillis) {
+    List.of(GATEWAY, 8L).forEach(id -> send(id, "a", 0));
+    comeBackAfter(outMillis);
+    record Wait(long endsAt, long oldestMillis, long newestMillis) {}
+    List<Wait> waits = new ArrayList<>();
+    long clockMillis = 0;
+    long slowestMillis = 0;
+
+    for (long last = 0, step = 0; step < 5_000; step++, last += (long) (100 * rate)) {
+      long oldest = Math.min(nowMillis + 100, last);
+      long newest = Math.min(nowMillis + 100, last + apartMillis);
+      Runnable both =
+          () -> {
+            send(GATEWAY, "a", nowMillis - oldest);
+            send(8, "a", nowMillis - newest);
+          };
+      WaitTime time = run(100, both);
+      long reached = clockMillis += counted("a", time);
+      waits.add(new Wait(reached + lead("a", time) + 3_000, oldest, newest));
+      for (Wait ended : waits.stream().filter(wait -> wait.endsAt() <= reached).toList()) {
+        assertThat(oldest).isGreaterThanOrEqualTo(ended.newestMillis() + 3_000 - 500);
+        slowestMillis = Math.max(slowestMillis, nowMillis - ended.oldestMillis());
+        waits.remove(ended);
+      }
+    }
+
+    assertThat(slowestMillis).isBetween(outMillis, outMillis + 3_500 + (long) (apartMillis / rate));
+  }
+
   /// An edit that it notes must wait for the positions that are still at the senders.
   @Test
   void theFirstEntryAfterAnOutageHasItAsTheLagOfTheNamedSendersOperators() {
