@@ -188,6 +188,7 @@ final class OwnerTransport implements Transport {
     private final @Nullable BinaryAddress avoided;
 
     private volatile boolean relayed;
+    private volatile boolean crowded;
     private long lastRequest;
     private long seenSaved;
     private long reviewNanos;
@@ -219,6 +220,7 @@ final class OwnerTransport implements Transport {
           .thenAccept(
               saved -> {
                 relayed = saved.relayed();
+                crowded = saved.crowded();
                 lastWasBacklog = saved.backlog();
                 spacingMillis = saved.spacingMillis();
                 spacingAskedNanos = System.nanoTime();
@@ -235,6 +237,11 @@ final class OwnerTransport implements Transport {
           stalled ? Math.clamp(2 * spacingNanos(), URGENT_NANOS, RELAYED_NANOS) : RELAYED_NANOS);
       Connection owner = owner(slots);
       return owner != null && isBetter(owner) && (relayed || !owner.address.equals(avoided));
+    }
+
+    @Override
+    public boolean crowded() {
+      return crowded;
     }
 
     @Override

@@ -1,17 +1,24 @@
 package dev.waypost.client;
 
 import dev.waypost.client.send.OrderedSender;
+import dev.waypost.client.send.Window;
 import dev.waypost.model.Position;
 import dev.waypost.model.PositionWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// An ordered, pipelined stream of positions. Each device's positions are first saved in the order
 /// they were sent, whatever fails on the way; a retry may save some twice, which is harmless.
+///
+/// A shard that is late holds up no other. Its rows wait in the window, and then in a temporary
+/// file of up to 16 windows. Only when that is full too does a send with rows for it block.
 ///
 /// If the cluster refuses one of several operators, for a limit or for its sinks, that operator's
 /// rows wait and the others go on, for as long as the window has room. [ClientOptions#onRetry] is
@@ -26,13 +33,15 @@ public final class PositionSender implements AutoCloseable {
   private final OrderedSender sender;
   private final ScheduledExecutorService pump =
       OrderedSender.newPump(Thread.ofVirtual().name("sender").factory());
-  private final int windowBytes;
-  private final Semaphore window;
+
+  /// Each ends once its caller has been told the outcome of a send.
+  private final Map<Long, CompletableFuture<Void>> open = new ConcurrentHashMap<>();
+
+  private final AtomicLong sends = new AtomicLong();
+
   private final SourceLag lag = new SourceLag(System.nanoTime());
 
   PositionSender(ClientOptions options, @Nullable RefusedRows refusedRows) {
-    windowBytes = options.windowBytes();
-    window = new Semaphore(windowBytes, true);
     nodes = new Nodes(options);
     try {
       var transport = new OwnerTransport(nodes);
@@ -43,6 +52,7 @@ public final class PositionSender implements AutoCloseable {
                   .withOnRetry(options.onRetry().andThen(this::onRetry))
                   .sendPolicy()
                   .givingBackTo(refusedRows == null ? null : refusedRows::takeBack),
+              new Window(options.windowBytes(), Path.of(System.getProperty("java.io.tmpdir"))),
               pump);
     } catch (WaypostException e) {
       nodes.close();
@@ -61,7 +71,7 @@ public final class PositionSender implements AutoCloseable {
     return send(rows.array(), 0, rows.size());
   }
 
-  /// Sends rows made by a [PositionWriter], copying them. Blocks while the window is full.
+  /// Sends rows made by a [PositionWriter], copying them. Blocks while there is no room for them.
   ///
   /// @return completes once every row is durable; its callbacks must not block or send. To cancel
   ///   it or time it out does not take the rows back
@@ -79,40 +89,44 @@ public final class PositionSender implements AutoCloseable {
   private CompletableFuture<Void> send(
       byte[] rows, int offset, int length, @Nullable Duration waited) {
     long calledNanos = System.nanoTime();
-    int reserved = Math.min(length, windowBytes);
-    reserve(reserved);
-    long nowNanos = System.nanoTime();
-    long guessedNanos = lag.onSend(calledNanos, nowNanos);
-    long sinceNanos = waited == null ? nowNanos - guessedNanos : calledNanos - waited.toNanos();
+    CompletableFuture<Void> saved;
+    try {
+      saved = sender.sendWhenThereIsRoom(rows, offset, length, () -> since(calledNanos, waited));
+    } catch (InterruptedException _) {
+      throw Retries.interrupted();
+    }
     // The caller's own, since it may time it out, cancel it or complete it.
     var told = new CompletableFuture<Void>();
-    var held = new AtomicInteger(reserved);
+    var ended = new CompletableFuture<Void>();
+    Long number = sends.incrementAndGet();
+    open.put(number, ended);
     var _ =
-        sender
-            .send(rows, offset, length, sinceNanos, bytes -> free(held, bytes))
-            .whenComplete(
-                (_, failure) -> {
-                  lag.onAnswered(System.nanoTime());
-                  var _ =
-                      failure == null ? told.complete(null) : told.completeExceptionally(failure);
-                  window.release(held.get());
-                });
+        saved.whenComplete(
+            (_, failure) -> {
+              lag.onAnswered(System.nanoTime());
+              var _ = failure == null ? told.complete(null) : told.completeExceptionally(failure);
+              var _ = open.remove(number);
+              ended.complete(null);
+            });
     return told;
   }
 
-  /// A send keeps some of the window until it ends, which is what [#flush] waits for.
-  private void free(AtomicInteger held, int bytes) {
-    int freed = Math.min(bytes, held.get() - 1);
-    held.addAndGet(-freed);
-    window.release(freed);
+  /// Since when the rows of a call that now has room have been waiting.
+  private long since(long calledNanos, @Nullable Duration waited) {
+    long nowNanos = System.nanoTime();
+    long guessedNanos = lag.onSend(calledNanos, nowNanos);
+    return waited == null ? nowNanos - guessedNanos : calledNanos - waited.toNanos();
   }
 
   /// Waits until everything sent so far is durable.
   ///
   /// @throws WaypostException if any of it failed
   public void flush() {
-    reserve(windowBytes);
-    window.release(windowBytes);
+    List.copyOf(open.values()).forEach(Retries::await);
+    WaypostException failure = sender.ended();
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /// Drops the connections without waiting. Call [#flush] first to know that all was saved.
@@ -128,19 +142,6 @@ public final class PositionSender implements AutoCloseable {
       lag.onMisdirected(System.nanoTime());
     } else if (cause.operator() == null) {
       lag.onFailure(System.nanoTime());
-    }
-  }
-
-  private void reserve(int bytes) {
-    try {
-      window.acquire(bytes);
-    } catch (InterruptedException e) {
-      throw Retries.interrupted();
-    }
-    WaypostException failure = sender.ended();
-    if (failure != null) {
-      window.release(bytes);
-      throw failure;
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// Shards in memory that keep the real ones' rule, an unbroken prefix of each stream, and fail in
@@ -40,6 +41,7 @@ public final class FakeShards implements ShardAccess {
   volatile Predicate<Position> limited = _ -> false;
   volatile Duration limitedFor = Duration.ofSeconds(6);
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
+  volatile Function<SlotRange, CompletableFuture<Void>> answeringFor = _ -> answering;
   public volatile Predicate<Message.Append> down = _ -> false;
 
   volatile Problem whileDown = new Problem(503, "the disk is nearly full", Duration.ofSeconds(30));
@@ -103,10 +105,10 @@ public final class FakeShards implements ShardAccess {
     }
     if (!ranges.contains(batch.slots())
         || batch.batch() != nextBatch.getOrDefault(batch.stream(), 0L)) {
-      return later(WaypostException.MISDIRECTED);
+      return later(batch, WaypostException.MISDIRECTED);
     }
     if (random.nextDouble() < faultRate) {
-      return later(random.nextBoolean() ? 429 : 503);
+      return later(batch, random.nextBoolean() ? 429 : 503);
     }
     nextBatch.put(batch.stream(), batch.batch() + 1);
     for (var row = PositionCursor.over(batch.rows()); row.next(); ) {
@@ -114,20 +116,22 @@ public final class FakeShards implements ShardAccess {
       guessedSpeed = GuessedSpeed.isMarked(row.speedDmps());
     }
     boolean answerLost = random.nextDouble() < faultRate;
-    return later(answerLost ? 503 : 200);
+    return later(batch, answerLost ? 503 : 200);
   }
 
   /// Answers after a random delay, so that answers overtake one another.
-  private CompletableFuture<Message.Saved> later(int status) {
-    return answering.thenApplyAsync(
-        _ -> {
-          if (status != 200) {
-            throw new WaypostException(status, "planted");
-          }
-          return new Message.Saved(relays, 0);
-        },
-        CompletableFuture.delayedExecutor(
-            leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));
+  private CompletableFuture<Message.Saved> later(Message.Append batch, int status) {
+    return answeringFor
+        .apply(batch.slots())
+        .thenApplyAsync(
+            _ -> {
+              if (status != 200) {
+                throw new WaypostException(status, "planted");
+              }
+              return new Message.Saved(relays, 0);
+            },
+            CompletableFuture.delayedExecutor(
+                leastDelayMillis + random.nextInt(4), TimeUnit.MILLISECONDS));
   }
 
   @Override

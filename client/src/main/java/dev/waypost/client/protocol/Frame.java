@@ -72,10 +72,15 @@ public record Frame(long request, Message message) {
         slots.writeTo(out.u8(APPEND));
         origin.writeTo(out.i64(stream).varint(batch)).blob(rows).varint(sent);
       }
-      case Saved(boolean relayed, int load, boolean backlog, int spacingMillis) -> {
+      case Saved(
+              boolean relayed,
+              int load,
+              boolean backlog,
+              int spacingMillis,
+              boolean crowded) -> {
         out.u8(SAVED).bool(relayed).u8(load).bool(backlog);
-        if (spacingMillis > 0) {
-          out.varint(spacingMillis);
+        if (spacingMillis > 0 || crowded) {
+          out.varint(spacingMillis).bool(crowded);
         }
       }
       case ReadAlerts(
@@ -126,7 +131,11 @@ public record Frame(long request, Message message) {
           case APPEND -> readAppend(in);
           case SAVED ->
               new Saved(
-                  in.bool(), in.u8(), in.hasMore() && in.bool(), in.hasMore() ? in.count() : 0);
+                  in.bool(),
+                  in.u8(),
+                  in.hasMore() && in.bool(),
+                  in.hasMore() ? in.count() : 0,
+                  in.hasMore() && in.bool());
           case READ_ALERTS ->
               new ReadAlerts(
                   orNull(in.text()),

@@ -49,14 +49,16 @@ public sealed interface Message {
 
   /// The batch is durable. `relayed` says that another node owns the shard, and `loadPercent` how
   /// busy the answering node's processors are. `backlog` is for the sender's next [Origin].
-  /// `spacingMillis` is how long the node would like the sender to gather small batches.
-  record Saved(boolean relayed, int loadPercent, boolean backlog, int spacingMillis)
+  /// `spacingMillis` is how long the node would like the sender to gather small batches. `crowded`
+  /// asks it to keep one batch fewer in flight to this shard.
+  record Saved(
+      boolean relayed, int loadPercent, boolean backlog, int spacingMillis, boolean crowded)
       implements Message {
     /// A spacing lapses after this long, since waits are not lengthened for it for ever.
     public static final Duration SPACING_LASTS = Duration.ofSeconds(10);
 
     public Saved(boolean relayed, int loadPercent) {
-      this(relayed, loadPercent, false, 0);
+      this(relayed, loadPercent, false, 0, false);
     }
   }
 

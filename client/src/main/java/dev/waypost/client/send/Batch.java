@@ -21,6 +21,11 @@ record Batch(byte[] rows, List<Part> parts, long sealedNanos) {
   /// The rows of one send, which go on until the next part's.
   record Part(Receipt receipt, int offset) {}
 
+  @FunctionalInterface
+  interface Taker {
+    void add(byte[] rows, int offset, int length, Receipt receipt);
+  }
+
   /// Joins batches, which are in order.
   static Batch join(List<Batch> batches) {
     if (batches.size() == 1) {
@@ -33,6 +38,23 @@ record Batch(byte[] rows, List<Part> parts, long sealedNanos) {
       rows.raw(batch.rows);
     }
     return new Batch(rows.toByteArray(), parts, batches.getLast().sealedNanos);
+  }
+
+  static long bytesOf(List<Batch> batches) {
+    return batches.stream().mapToLong(batch -> batch.rows.length).sum();
+  }
+
+  Batch withRows(byte[] others) {
+    return new Batch(others, parts, sealedNanos);
+  }
+
+  /// Gives its rows, send by send, to something that holds them in its place.
+  void handTo(Taker taker) {
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      taker.add(rows, part.offset, end(i) - part.offset, part.receipt);
+      part.receipt.release(0);
+    }
   }
 
   List<Receipt> receipts() {

@@ -20,13 +20,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts rows into the [ShardLanes] of their shards and drives the lanes from one thread, the pump,
 /// which many senders may share.
 ///
 /// Each device's rows are first saved in the order of the `send` calls, through refusals, failovers
-/// and splits. The caller bounds how much is outstanding. Thread-safe.
+/// and splits. Thread-safe.
 public final class OrderedSender implements AutoCloseable {
   /// How often lanes with batches in flight are looked at when nothing answers.
   private static final long WATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -44,6 +45,7 @@ public final class OrderedSender implements AutoCloseable {
 
   private final Transport transport;
   private final SendPolicy policy;
+  private final Window window;
   private final ScheduledExecutorService pump;
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Outcomes outcomes = new Outcomes();
@@ -69,8 +71,15 @@ public final class OrderedSender implements AutoCloseable {
 
   private volatile @Nullable WaypostException ended;
 
-  /// `pump` comes from [#newPump], and is to be shut down after the sender is closed.
+  /// For a caller that bounds how much is outstanding.
   public OrderedSender(Transport transport, SendPolicy policy, ScheduledExecutorService pump) {
+    this(transport, policy, Window.unbounded(), pump);
+  }
+
+  /// `pump` comes from [#newPump], and is to be shut down after the sender is closed.
+  public OrderedSender(
+      Transport transport, SendPolicy policy, Window window, ScheduledExecutorService pump) {
+    this.window = window;
     this.pump = pump;
     this.transport = transport;
     this.policy = policy;
@@ -91,8 +100,8 @@ public final class OrderedSender implements AutoCloseable {
 
   /// The same for rows that have been waiting since `sinceNanos`, by [System#nanoTime].
   ///
-  /// @param onFreed is told of bytes that are saved while others of these rows wait for their
-  ///   operator's limit. It runs on the pump thread, and must neither block nor call back
+  /// @param onFreed is told of bytes that are saved while others of these rows are not. It runs on
+  ///   the pump thread, and must neither block nor call back
   public CompletableFuture<Void> send(
       byte[] rows, int offset, int length, long sinceNanos, IntConsumer onFreed) {
     if (length == 0) {
@@ -102,13 +111,53 @@ public final class OrderedSender implements AutoCloseable {
       if (ended != null) {
         return CompletableFuture.failedFuture(ended);
       }
-      Receipt receipt = distribute(rows, offset, length, new Receipt(sinceNanos, onFreed));
+      var receipt = new Receipt(sinceNanos, onFreed);
+      distribute(rows, offset, length, receipt);
+      window.onAdded(length);
       if (!roundPlanned) {
         roundPlanned = true;
         wakePump();
       }
       return receipt.saved;
     }
+  }
+
+  /// The same, but it first waits until the [Window] has room for these rows.
+  ///
+  /// @param sinceNanos is asked once it has
+  /// @throws WaypostException if the sender has ended
+  public CompletableFuture<Void> sendWhenThereIsRoom(
+      byte[] rows, int offset, int length, LongSupplier sinceNanos) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    synchronized (lock) {
+      while (ended == null && !hasRoomFor(rows, offset, length)) {
+        long fromNanos = System.nanoTime();
+        lock.wait();
+        window.onWaited(fromNanos, System.nanoTime());
+      }
+      if (ended != null) {
+        throw ended;
+      }
+      return send(rows, offset, length, sinceNanos.getAsLong(), _ -> {});
+    }
+  }
+
+  private boolean hasRoomFor(byte[] rows, int offset, int length) {
+    if (window.isFull()) {
+      window.makeRoom(usedLanes, System.nanoTime());
+    }
+    if (!window.isFull()) {
+      return true;
+    }
+    cursor.wrap(rows, offset, length);
+    while (cursor.next()) {
+      if (!window.hasShareFor(lanesOf(cursor.slot()), lanes.length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Returns why this sender takes no more rows, or null while it does.
@@ -129,24 +178,28 @@ public final class OrderedSender implements AutoCloseable {
   private void end(WaypostException cause) {
     if (ended == null) {
       ended = cause;
+      lock.notifyAll();
     }
   }
 
-  private Receipt distribute(byte[] rows, int offset, int length, Receipt receipt) {
+  private void distribute(byte[] rows, int offset, int length, Receipt receipt) {
     cursor.wrap(rows, offset, length);
     while (cursor.next()) {
-      int slot = cursor.slot();
-      int lane = firstLane[slot / SLOTS_PER_BUCKET];
-      while (!lanes[lane].slots.contains(slot)) {
-        lane++;
+      ShardLanes shard = lanesOf(cursor.slot());
+      if (!shard.used) {
+        shard.used = true;
+        usedLanes.add(shard);
       }
-      if (!lanes[lane].used) {
-        lanes[lane].used = true;
-        usedLanes.add(lanes[lane]);
-      }
-      lanes[lane].add(rows, cursor.offset(), cursor.length(), receipt);
+      shard.add(rows, cursor.offset(), cursor.length(), receipt);
     }
-    return receipt;
+  }
+
+  private ShardLanes lanesOf(int slot) {
+    int lane = firstLane[slot / SLOTS_PER_BUCKET];
+    while (!lanes[lane].slots.contains(slot)) {
+      lane++;
+    }
+    return lanes[lane];
   }
 
   private void wakePump() {
@@ -169,9 +222,11 @@ public final class OrderedSender implements AutoCloseable {
       if (cause != null) {
         sleepNanos = Long.MAX_VALUE;
         for (ShardLanes lane : lanes) {
-          outcomes.failed(lane.drain(), cause);
+          lane.fail(cause);
         }
       }
+      window.recount(usedLanes);
+      lock.notifyAll();
     }
     transport.flush();
     outcomes.report();
@@ -226,7 +281,7 @@ public final class OrderedSender implements AutoCloseable {
     for (int i = 0, bucket = 0; i < lanes.length; i++) {
       SlotRange slots = latest.get(i);
       ShardLanes kept = retired.remove(slots);
-      lanes[i] = kept != null ? kept : new ShardLanes(slots, transport, policy, outcomes);
+      lanes[i] = kept != null ? kept : new ShardLanes(slots, transport, policy, window, outcomes);
       while (bucket < firstLane.length && slots.contains(bucket * SLOTS_PER_BUCKET)) {
         firstLane[bucket++] = (char) i;
       }
@@ -234,10 +289,15 @@ public final class OrderedSender implements AutoCloseable {
     usedLanes.removeIf(lane -> retired.containsKey(lane.slots));
     for (ShardLanes lane : retired.values()) {
       for (Batch batch : lane.drain().stream().flatMap(whole -> whole.split().stream()).toList()) {
-        var _ =
-            distribute(batch.rows(), 0, batch.rows().length, new Receipt(batch.sealedNanos()))
-                .saved
-                .whenComplete((_, failure) -> settleMoved(batch, failure));
+        var moved = new Receipt(batch.sealedNanos());
+        distribute(batch.rows(), 0, batch.rows().length, moved);
+        var _ = moved.saved.whenComplete((_, failure) -> settleMoved(batch, failure));
+      }
+      for (Batch batch = lane.nextAside(); batch != null; batch = lane.nextAside()) {
+        batch.handTo(this::distribute);
+        usedLanes.stream()
+            .filter(half -> half.slots.overlaps(lane.slots))
+            .forEach(ShardLanes::setAside);
       }
     }
   }

@@ -17,15 +17,13 @@ final class Receipt {
 
   private final IntConsumer onFreed;
   private int holds;
-  private int savedBytes;
-  private boolean partlyApart;
   private @Nullable WaypostException refusal;
 
   Receipt(long sinceNanos) {
     this(sinceNanos, _ -> {});
   }
 
-  /// @param onFreed is told of bytes that are saved while others of the send wait apart
+  /// @param onFreed is told of bytes that are saved while others of the send are not
   Receipt(long sinceNanos, IntConsumer onFreed) {
     this.sinceNanos = sinceNanos;
     this.onFreed = onFreed;
@@ -36,9 +34,10 @@ final class Receipt {
   }
 
   void release(int bytes) {
-    savedBytes += bytes;
     if (--holds > 0) {
-      free();
+      if (bytes > 0 && !saved.isDone()) {
+        onFreed.accept(bytes);
+      }
     } else if (refusal == null) {
       saved.complete(null);
     } else {
@@ -49,19 +48,6 @@ final class Receipt {
   /// Some of its rows will be released unsaved. It fails only once the rest are saved.
   void onGivenUp(WaypostException cause) {
     refusal = cause;
-  }
-
-  /// Some of its rows wait for their operator's sake, perhaps for long.
-  void onSetApart() {
-    partlyApart = true;
-    free();
-  }
-
-  private void free() {
-    if (partlyApart && savedBytes > 0 && !saved.isDone()) {
-      onFreed.accept(savedBytes);
-      savedBytes = 0;
-    }
   }
 
   void fail(WaypostException failure) {

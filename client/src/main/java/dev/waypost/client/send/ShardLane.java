@@ -1,7 +1,6 @@
 package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
-import dev.waypost.model.ByteWriter;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,13 +22,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Guarded by the sender's lock.
 final class ShardLane {
-  private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_IN_FLIGHT = 16;
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /// A batch is dated by its newest rows, so a stalled lane does not gather for longer in one.
-  private static final long SPAN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /// A lane that has had no answer for this long is stopped.
+  private static final long STOPPED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /// What is saved ahead of a batch that has waited less is ordinary traffic, and no queue.
   private static final long QUEUED_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -58,30 +56,39 @@ final class ShardLane {
   private final Diversion diversion;
   private final Transport transport;
   private final long patienceNanos;
+  private final long mostInFlightBytes;
   private final Owner owner;
 
-  private final ByteWriter openRows = new ByteWriter();
-  private final List<Batch.Part> openParts = new ArrayList<>();
   private final ArrayDeque<Batch> queued = new ArrayDeque<>();
+  private final OpenBatch open = new OpenBatch(queued::add);
   private final ArrayDeque<Flight> inFlight = new ArrayDeque<>();
 
   private Transport.@Nullable Route route;
+  private long bytes;
+  private long inFlightBytes;
   private long stream;
   private long nextBatch;
   private int window = MAX_IN_FLIGHT;
   private int failures;
   private boolean waiting;
+  private boolean hasSaved;
   private boolean operatorRefused;
   private long progressNanos;
   private long heardNanos;
   private long resumeNanos = System.nanoTime();
 
   ShardLane(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
-    this(slots, transport, policy, owner, (_, _, _) -> false);
+    this(slots, transport, policy, Window.unbounded(), owner, (_, _, _) -> false);
   }
 
   ShardLane(
-      SlotRange slots, Transport transport, SendPolicy policy, Owner owner, Diversion diversion) {
+      SlotRange slots,
+      Transport transport,
+      SendPolicy policy,
+      Window room,
+      Owner owner,
+      Diversion diversion) {
+    mostInFlightBytes = room.mostInFlightBytes();
     this.slots = slots;
     this.diversion = diversion;
     this.transport = transport;
@@ -90,20 +97,31 @@ final class ShardLane {
   }
 
   void add(byte[] rows, int offset, int length, Receipt receipt) {
-    if (openRows.size() >= BATCH_BYTES
-        || (!openParts.isEmpty() && !isNear(openParts.getFirst(), receipt))) {
-      seal();
-    }
-    if (openParts.isEmpty() || openParts.getLast().receipt() != receipt) {
-      receipt.hold();
-      openParts.add(new Batch.Part(receipt, openRows.size()));
-    }
-    openRows.raw(rows, offset, length);
+    open.add(rows, offset, length, receipt);
+    bytes += length;
+  }
+
+  /// Those of all its rows.
+  long bytes() {
+    return bytes;
+  }
+
+  boolean hasSaved() {
+    return hasSaved;
+  }
+
+  boolean isStopped(long nowNanos) {
+    return waiting && nowNanos - progressNanos > STOPPED_NANOS;
+  }
+
+  /// Returns whether it has nothing left to send, and could send a batch now.
+  boolean wantsMore(long nowNanos) {
+    return !hasUnsent() && maySend(nowNanos);
   }
 
   /// Returns whether some rows have yet to be sent for the first time or again.
   boolean hasUnsent() {
-    return !openParts.isEmpty() || !queued.isEmpty();
+    return !open.isEmpty() || !queued.isEmpty();
   }
 
   boolean awaitsAnswerOrRetry() {
@@ -130,17 +148,16 @@ final class ShardLane {
       } else if (route.superseded(silentNanos > STALL_NANOS) || route.retired()) {
         // A node that lives will answer. Sending again is quicker, but only worth it for a few
         // rows.
-        if (inFlight.stream().mapToLong(flight -> flight.batch().rows().length).sum()
-            > BATCH_BYTES) {
+        if (inFlightBytes > OpenBatch.FULL_BYTES) {
           return;
         }
         abandonStream();
         failures = 0; // Or it would take a detour again, and leave that too before any answer.
       }
     }
-    while (nowNanos - resumeNanos >= 0 && inFlight.size() < window) {
+    while (maySend(nowNanos)) {
       if (round && queued.isEmpty()) {
-        seal();
+        open.seal();
       }
       if (queued.isEmpty()) {
         return;
@@ -149,47 +166,62 @@ final class ShardLane {
     }
   }
 
+  /// Nothing is taken after a batch that was refused, though those before it may yet be saved.
+  private boolean maySend(long nowNanos) {
+    return nowNanos - resumeNanos >= 0
+        && inFlight.size() < window
+        && inFlightBytes < mostInFlightBytes
+        && (inFlight.isEmpty() || !inFlight.getLast().answer().isCompletedExceptionally());
+  }
+
   /// Joins small batches that are to be sent again. A new stream starts with one batch in flight,
   /// and a lane that went on with a round's rows in each would be slow to catch up.
   private Batch takeQueued() {
     List<Batch> taken = new ArrayList<>(List.of(queued.remove()));
-    for (int bytes = taken.getFirst().rows().length;
-        fitsNext(taken.getFirst(), bytes);
-        bytes += taken.getLast().rows().length) {
+    for (int length = taken.getFirst().rows().length;
+        fitsNext(taken.getFirst(), length);
+        length += taken.getLast().rows().length) {
       taken.add(queued.remove());
     }
     return Batch.join(taken);
   }
 
-  private boolean fitsNext(Batch first, int bytes) {
+  private boolean fitsNext(Batch first, int length) {
     return !queued.isEmpty()
-        && bytes + queued.element().rows().length <= BATCH_BYTES
-        && isNear(first.parts().getFirst(), queued.element().parts().getLast().receipt());
-  }
-
-  private static boolean isNear(Batch.Part first, Receipt later) {
-    return later.sinceNanos - first.receipt().sinceNanos <= SPAN_NANOS;
+        && length + queued.element().rows().length <= OpenBatch.FULL_BYTES
+        && OpenBatch.isNear(first.parts().getFirst(), queued.element().parts().getLast().receipt());
   }
 
   /// Removes and returns every unacknowledged batch, oldest first.
   List<Batch> drain() {
     abandonStream();
-    seal();
+    waiting = false;
+    return takeUnsent();
+  }
+
+  /// Removes and returns the batches that are not in flight, oldest first.
+  List<Batch> takeUnsent() {
+    open.seal();
     List<Batch> batches = List.copyOf(queued);
     queued.clear();
-    waiting = false;
+    bytes -= Batch.bytesOf(batches);
     return batches;
+  }
+
+  private void queue(List<Batch> batches) {
+    queued.addAll(batches);
+    bytes += Batch.bytesOf(batches);
   }
 
   /// Gives an empty lane batches that are to be sent again at once.
   void startOver(List<Batch> batches) {
-    queued.addAll(batches);
+    queue(batches);
     window = 1;
   }
 
   /// Gives an empty lane batches that have just been refused.
   void takeRefused(List<Batch> batches, WaypostException cause, long nowNanos) {
-    queued.addAll(batches);
+    queue(batches);
     waiting = !batches.isEmpty();
     progressNanos = nowNanos;
     retry(nowNanos, cause);
@@ -217,8 +249,12 @@ final class ShardLane {
         }
         return;
       }
-      owner.saved(inFlight.remove().batch());
-      window = Math.min(MAX_IN_FLIGHT, window + 1);
+      Batch saved = inFlight.remove().batch();
+      bytes -= saved.rows().length;
+      inFlightBytes -= saved.rows().length;
+      owner.saved(saved);
+      hasSaved = true;
+      window = Math.clamp(window + (route != null && route.crowded() ? -1 : 1), 1, MAX_IN_FLIGHT);
       failures = 0;
       operatorRefused = false;
       progressNanos = nowNanos;
@@ -234,7 +270,7 @@ final class ShardLane {
           batch.split().stream()
               .collect(Collectors.partitioningBy(piece -> refused.containsAll(piece.receipts())));
       owner.failed(byRefusal.getOrDefault(true, List.of()), cause);
-      queued.addAll(byRefusal.getOrDefault(false, List.of()));
+      queue(byRefusal.getOrDefault(false, List.of()));
     }
     window = 1;
   }
@@ -259,6 +295,7 @@ final class ShardLane {
 
   private void abandonStream() {
     route = null;
+    inFlightBytes = 0;
     while (!inFlight.isEmpty()) {
       queued.addFirst(inFlight.removeLast().batch());
     }
@@ -287,18 +324,7 @@ final class ShardLane {
       answer = CompletableFuture.failedFuture(e);
     }
     inFlight.add(new Flight(batch, answer));
+    inFlightBytes += batch.rows().length;
     var _ = answer.whenComplete((_, _) -> owner.wake());
-  }
-
-  private void seal() {
-    if (!openParts.isEmpty()) {
-      long nowNanos = System.nanoTime();
-      // If even its newest rows are old, the source is behind, and may have more that are as old.
-      long newestNanos = openParts.getLast().receipt().sinceNanos;
-      long sealedNanos = nowNanos - newestNanos > STALL_NANOS ? newestNanos : nowNanos;
-      queued.add(new Batch(openRows.toByteArray(), List.copyOf(openParts), sealedNanos));
-      openRows.clear();
-      openParts.clear();
-    }
   }
 }

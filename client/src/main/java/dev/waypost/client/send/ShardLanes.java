@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.waypost.client.WaypostException;
 import dev.waypost.model.DeviceKey;
+import dev.waypost.model.PositionCursor;
 import dev.waypost.model.SlotRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// One sender's lanes to one shard. All rows share one, until the shard refuses an operator's.
 /// Those then wait in a lane apart, with all that the operator sends after them, so the others go
-/// on. A device's rows are only ever in one lane, which keeps them in order.
+/// on. A device's rows are only ever in one lane, which keeps them in order. While some rows are
+/// [SetAside], all later ones follow them there.
 ///
 /// Guarded by the sender's lock.
 final class ShardLanes {
@@ -32,30 +35,72 @@ final class ShardLanes {
   private final Transport transport;
   private final SendPolicy policy;
   private final Owner owner;
+  private final Window window;
   private final ShardLane shared;
   private final Map<String, ShardLane> apart = new HashMap<>();
+  private @Nullable SetAside aside;
 
-  ShardLanes(SlotRange slots, Transport transport, SendPolicy policy, Owner owner) {
+  ShardLanes(SlotRange slots, Transport transport, SendPolicy policy, Window window, Owner owner) {
     this.slots = slots;
     this.transport = transport;
     this.policy = policy;
+    this.window = window;
     this.owner = owner;
-    shared = new ShardLane(slots, transport, policy, owner, this::setApart);
+    shared = new ShardLane(slots, transport, policy, window, owner, this::setApart);
   }
 
   /// Takes one row.
   void add(byte[] rows, int offset, int length, Receipt receipt) {
-    ShardLane own = apart.isEmpty() ? null : apart.get(DeviceKey.operator(rows, offset));
-    if (own == null) {
-      shared.add(rows, offset, length, receipt);
+    if (aside == null) {
+      laneOf(rows, offset).add(rows, offset, length, receipt);
     } else {
-      receipt.onSetApart();
-      own.add(rows, offset, length, receipt);
+      aside.add(rows, offset, length, receipt);
     }
   }
 
+  private ShardLane laneOf(byte[] rows, int offset) {
+    return apart.isEmpty() ? shared : apart.getOrDefault(DeviceKey.operator(rows, offset), shared);
+  }
+
+  /// How much of the window it takes.
+  long bytes() {
+    return shared.bytes() + bytesApart() + (aside == null ? 0 : aside.bytes());
+  }
+
+  private long bytesApart() {
+    return apart.isEmpty() ? 0 : apart.values().stream().mapToLong(ShardLane::bytes).sum();
+  }
+
+  boolean holdsAtMost(long bytes) {
+    return aside == null && bytes() <= bytes;
+  }
+
+  boolean isStopped(long nowNanos) {
+    return shared.isStopped(nowNanos);
+  }
+
+  /// Returns whether the shard has saved rows, and is not stopped now.
+  boolean moves(long nowNanos) {
+    return shared.hasSaved() && !isStopped(nowNanos);
+  }
+
+  /// Takes the rows that have yet to leave out of memory, as far as the file has room.
+  void setAside() {
+    aside = aside == null ? new SetAside(window.file, owner, shared.takeUnsent()) : aside;
+    aside.store();
+  }
+
+  /// Removes the oldest batch that is set aside, if any is. It is newer than all in the lanes.
+  @Nullable Batch nextAside() {
+    Batch batch = aside == null ? null : aside.next();
+    aside = aside == null || aside.isEmpty() ? null : aside;
+    return batch;
+  }
+
   boolean hasUnsent() {
-    return shared.hasUnsent() || apart.values().stream().anyMatch(ShardLane::hasUnsent);
+    return aside != null
+        || shared.hasUnsent()
+        || apart.values().stream().anyMatch(ShardLane::hasUnsent);
   }
 
   boolean awaitsAnswerOrRetry() {
@@ -66,7 +111,14 @@ final class ShardLanes {
   ///
   /// @param savedNanos when the sender last had any rows saved
   void advance(long nowNanos, boolean round, long savedNanos) {
-    shared.advance(nowNanos, round);
+    shared.advance(nowNanos, round || aside != null);
+    while (aside != null && shared.wantsMore(nowNanos) && bytesApart() < window.bytes) {
+      Batch batch = nextAside();
+      if (batch != null) {
+        batch.handTo(this::addToLanes);
+        shared.advance(nowNanos, true);
+      }
+    }
     if (!apart.isEmpty()) {
       for (ShardLane lane : apart.values()) {
         lane.bearRefusalsFrom(savedNanos);
@@ -76,7 +128,24 @@ final class ShardLanes {
     }
   }
 
-  /// Removes and returns every unacknowledged batch, with each device's oldest first.
+  private void addToLanes(byte[] rows, int offset, int length, Receipt receipt) {
+    var row = new PositionCursor();
+    row.wrap(rows, offset, length);
+    while (row.next()) {
+      laneOf(rows, row.offset()).add(rows, row.offset(), row.length(), receipt);
+    }
+  }
+
+  /// Fails every row.
+  void fail(WaypostException cause) {
+    owner.failed(drain(), cause);
+    if (aside != null) {
+      owner.failed(aside.abandon(), cause);
+      aside = null;
+    }
+  }
+
+  /// Removes and returns the lanes' unacknowledged batches, with each device's oldest first.
   List<Batch> drain() {
     List<Batch> batches = new ArrayList<>(shared.drain());
     apart.values().forEach(lane -> batches.addAll(lane.drain()));
@@ -97,12 +166,12 @@ final class ShardLanes {
     List<Batch> others = new ArrayList<>();
     shared.drain().forEach(batch -> batch.separate(name, its, others));
     shared.startOver(others);
-    its.forEach(batch -> batch.receipts().forEach(Receipt::onSetApart));
     var lane =
         new ShardLane(
             slots,
             transport.apartFor(operator),
             policy,
+            window,
             owner,
             (_, again, atNanos) -> giveUp(operator, again, atNanos));
     apart.put(operator, lane);

@@ -54,6 +54,11 @@ public interface Transport {
       return false;
     }
 
+    /// Returns whether the last answer asked for fewer batches in flight.
+    default boolean crowded() {
+      return false;
+    }
+
     /// Returns whether another path should be taken, though this one works.
     default boolean retired() {
       return false;

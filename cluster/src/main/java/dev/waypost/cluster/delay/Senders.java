@@ -362,11 +362,15 @@ public final class Senders {
     Map<Key, Long> oldestNanos = new HashMap<>();
     boolean behind = false;
     boolean knowsAll = reports.isEmpty() || gateways.stream().noneMatch(Sender::mayCarryAny);
-    for (Holdup report : reports) {
-      String operator = report.operator();
-      if (report.kind() == Kind.LATE || report.kind() == Kind.BEHIND) {
-        long id = report.sender() == Origin.UNNAMED_GATEWAY ? Origin.ANONYMOUS : report.sender();
-        oldestNanos.merge(key(id, operator), report.delayNanos(), Math::max);
+    for (Holdup told : reports) {
+      String operator = told.operator();
+      if (told.kind() == Kind.LATE || told.kind() == Kind.BEHIND) {
+        long id = told.sender() == Origin.UNNAMED_GATEWAY ? Origin.ANONYMOUS : told.sender();
+        oldestNanos.merge(key(id, operator), told.delayNanos(), Math::max);
+      }
+      Holdup report = asFarAsUnheard(told, nowNanos);
+      if (report == null) {
+        continue;
       }
       if (report.kind() == Kind.BEHIND && known.size() <= Holdup.MOST_NAMED) {
         behind = true;
@@ -417,6 +421,26 @@ public final class Senders {
       }
     }
     return found;
+  }
+
+  /// A named sender's trouble may be with another shard. Its batches here show how much of that is
+  /// this shard's too.
+  private @Nullable Holdup asFarAsUnheard(Holdup report, long nowNanos) {
+    Sender sender =
+        Origin.isNamed(report.sender()) ? known.get(key(report.sender(), EVERYONE)) : null;
+    if (sender == null) {
+      return report;
+    }
+    return switch (report.kind()) {
+      case LATE, BEHIND ->
+          report.longerBy(Math.min(0, nowNanos - sender.loggedUpToNanos - report.delayNanos()));
+      case REFUSED -> isSeenLive(sender) || isFresh(sender, nowNanos) ? null : report;
+      default -> report;
+    };
+  }
+
+  private static boolean isFresh(Sender sender, long nowNanos) {
+    return nowNanos - sender.loggedUpToNanos <= PROMPT.toNanos();
   }
 
   /// The operators of the [#CROWD], or just everyone if we know of no others.

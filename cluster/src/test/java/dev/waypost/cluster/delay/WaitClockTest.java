@@ -443,6 +443,37 @@ class WaitClockTest {
     assertThat(counted("a", run(20_000, elsewhere))).isLessThanOrEqualTo(500);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LATE", "REFUSED"})
+  void soDoesOneWhoseBatchesAnotherShardKeepsOrRefuses(Kind kind) {
+    byte[] rows = rowsOf("of", 2);
+    run(1_000, () -> carry(GATEWAY, rows, false, 0));
+    long stoppedAt = nowMillis;
+    Runnable elsewhere = () -> report(kind, GATEWAY, nowMillis - stoppedAt);
+    Runnable prompt =
+        () -> {
+          elsewhere.run();
+          carry(GATEWAY, rows, false, 0);
+        };
+    assertThat(counted("of1", run(30_000, prompt))).isEqualTo(30_000);
+    assertThat(counted("of1", run(20_000, elsewhere))).isLessThanOrEqualTo(500);
+  }
+
+  /// Its first batch for this shard may be among those that are late.
+  @Test
+  void butOneThatThisShardHasNeverHeardHoldsUpItsOperator() {
+    run(1_000, () -> send(GATEWAY, "a", 0));
+    long stoppedAt = nowMillis;
+    Runnable stuck =
+        () -> {
+          long delayNanos = (nowMillis - stoppedAt) * MILLI;
+          holdups.add(
+              List.of(new Holdup(Kind.LATE, "a", 8, delayNanos, (nowMillis + 400) * MILLI)));
+          send(GATEWAY, "a", 0);
+        };
+    assertThat(counted("a", run(20_000, stuck))).isLessThanOrEqualTo(500);
+  }
+
   /// Two gateways share one operator, and a third operator sends for itself.
   @ParameterizedTest
   @CsvSource({"2,2", "100,100", "3000,2", "3000,1000", "300,3000"})

@@ -36,13 +36,16 @@ import org.jspecify.annotations.Nullable;
 /// the order they came. A bad request is refused by itself; a bad frame ends the connection.
 ///
 /// A frame is read only once there is [Credit] for it. Until then the socket is left unread, and
-/// heartbeats tell the client that the node lives.
+/// heartbeats tell the client that the node lives. A batch that a late shard has no room for is
+/// refused instead, since other shards' batches lie behind it.
 final class Session {
   private static final int MAX_HELLO_BYTES = 1 << 10;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
 
   /// What a request holds besides its bytes, counted so that tiny ones are bounded too.
   private static final int OVERHEAD_BYTES = 256;
+
+  private static final Duration LATE_SHARD_PAUSE = Duration.ofMillis(200);
 
   private static final long HELLO_TIMEOUT_MILLIS = 10_000;
   private static final long MAX_WAIT_MILLIS = 60_000;
@@ -79,6 +82,9 @@ final class Session {
 
   /// Its sender, once this connection has mixed operators.
   private long gateway = Origin.ANONYMOUS;
+
+  /// Its sender, if that names itself.
+  private long named = Origin.ANONYMOUS;
 
   Session(BinaryService service, NetSocket socket, Context eventLoop) {
     this.service = service;
@@ -180,7 +186,8 @@ final class Session {
             service
                 .credit()
                 .ask(likely, admittedBytes, () -> eventLoop.runOnContext(_ -> resume()))
-                .from(gateway, ageMillis);
+                .from(gateway, ageMillis)
+                .sentBy(named);
         return !grant.hadToWait();
       }
     }
@@ -299,6 +306,7 @@ final class Session {
       origin = origin.ofGateway();
       gateway = origin.sender();
     }
+    named = Origin.isNamed(origin.sender()) ? origin.sender() : Origin.ANONYMOUS;
     FlowKey counted = new FlowKey(own.operator(), backlog);
     boolean behind = kind.isBehindItsBacklog();
     origin = origin.asBacklog(backlog);
@@ -307,7 +315,13 @@ final class Session {
         granted != null
             ? granted.arrived(counted)
             : service.credit().take(counted, rows.length + OVERHEAD_BYTES);
-    held.from(gateway, Math.max(0, ageMillis - waitedMillis));
+    held.from(gateway, Math.max(0, ageMillis - waitedMillis)).sentBy(named).forShard(batch.slots());
+    if (held.isSurplus(batch.batch() == 0)) {
+      held.refused();
+      reader.hurry(Duration.ZERO);
+      throw new Problem(
+          WaypostException.OVERLOADED, "shard " + batch.slots() + " is behind", LATE_SHARD_PAUSE);
+    }
     if (!Origin.isNamed(origin.sender())
         && new SeenDevices().add(PositionCursor.over(rows)).areSeveral()) {
       held.withQueue();
@@ -321,28 +335,33 @@ final class Session {
         .append(new Message.Append(batch.slots(), batch.stream(), batch.batch(), origin, rows))
         .handle(
             (saved, failure) -> {
+              boolean crowded = held.isCrowded();
               held.answered(failure);
               if (failure != null || saved.relayed()) {
                 reader.hurry(Duration.ZERO);
               }
               if (failure != null) {
-                throw namingOperator(failure, sender, rows);
+                throw namingOperator(failure, sender, rows, backlog);
               }
-              return new Message.Saved(saved.relayed(), saved.loadPercent(), behind, spacingMillis);
+              return new Message.Saved(
+                  saved.relayed(), saved.loadPercent(), behind, spacingMillis, crowded);
             });
   }
 
-  /// A sender that may mix operators can then go on with the others.
-  private static RuntimeException namingOperator(Throwable failure, Caller sender, byte[] rows) {
-    return sender.operator() == null
-            && Causes.unwrap(failure) instanceof Problem refusal
-            && refusal.refusesSomeRows()
-        ? new WaypostException(
-            refusal.status(),
-            String.valueOf(refusal.getMessage()),
-            refusal.retryAfter(),
-            DeviceKey.operator(rows, refusal.rows().nextSetBit(0)))
-        : new CompletionException(Causes.unwrap(failure));
+  /// A sender that may mix operators can then go on with the others. Shards that hear from it no
+  /// longer know that this one is held up, so they are told.
+  private RuntimeException namingOperator(
+      Throwable failure, Caller sender, byte[] rows, boolean backlog) {
+    if (sender.operator() != null
+        || !(Causes.unwrap(failure) instanceof Problem refusal && refusal.refusesSomeRows())) {
+      return new CompletionException(Causes.unwrap(failure));
+    }
+    String whose = DeviceKey.operator(rows, refusal.rows().nextSetBit(0));
+    if (!refusal.namesLimit()) {
+      service.credit().take(new FlowKey(whose, backlog), 0).refused();
+    }
+    return new WaypostException(
+        refusal.status(), String.valueOf(refusal.getMessage()), refusal.retryAfter(), whose);
   }
 
   /// Throws unless the sender may send each row. The same pass finds the batch's flow.

@@ -7,6 +7,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Causes;
 import dev.waypost.model.Origin;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 /// few seconds of work at most, however slow that work is. Live positions and backlog have a window
 /// each. No operator gets more of one than it leaves free, and a quiet one never waits for a flood.
 ///
+/// The batches of [LateShards] are counted apart, so that they leave the window to the others. A
+/// socket cannot be left unread for one shard, so their senders are asked to slow down instead, and
+/// what is still too much is handed back.
+///
 /// It knows the oldest unsaved row of each operator, and so reports the node's [Holdup]s.
 /// Thread-safe.
 public final class Credit {
@@ -47,6 +52,8 @@ public final class Credit {
   /// Bytes that are slower to come give up their credit, so that a bad link holds up no other.
   private static final Duration LEASE = Duration.ofSeconds(1);
 
+  private static final int NO_SHARD = -1;
+
   private enum State {
     WAITING,
     ARRIVING,
@@ -59,8 +66,8 @@ public final class Credit {
   /// Credit for one request, from asking for it until the answer.
   public final class Grant {
     private final long number = ++grants;
-    private final int bytes;
     private final Runnable onGranted;
+    private int bytes;
     private Account account;
     private State state = State.WAITING;
     private long sinceNanos = clock.getAsLong();
@@ -70,6 +77,9 @@ public final class Credit {
     private boolean partlyUnseen;
     private boolean hasQueue;
     private long gateway = Origin.ANONYMOUS;
+    private long sender = Origin.ANONYMOUS;
+    private int shard = NO_SHARD;
+    private long handedOnNanos;
     private long ageNanos;
     private Set<String> operators = Set.of();
 
@@ -92,6 +102,61 @@ public final class Credit {
         gateway = newGateway;
         ageNanos = TimeUnit.MILLISECONDS.toNanos(ageMillis);
         return this;
+      }
+    }
+
+    /// Says which sender of one operator has them, so that a shard which hears from it need not
+    /// wait.
+    public Grant sentBy(long newSender) {
+      synchronized (Credit.this) {
+        sender = newSender;
+        return this;
+      }
+    }
+
+    /// Says that its rows, which have arrived, are now handed to the shard of these slots.
+    public Grant forShard(SlotRange slots) {
+      synchronized (Credit.this) {
+        shard = slots.from();
+        handedOnNanos = clock.getAsLong();
+        setApartIfLate(handedOnNanos);
+        return this;
+      }
+    }
+
+    /// Whether its shard is late, and holds so much that its senders should send less at a time.
+    public boolean isCrowded() {
+      synchronized (Credit.this) {
+        Window window = account.window;
+        return account.apart && 2 * account.heldBytes >= sizeOf(window) - window.apartBytes;
+      }
+    }
+
+    /// Whether its shard is late, and has no room for it. It is then to be [#refused].
+    ///
+    /// @param first whether it begins a stream. That needs only memory, or a sender that has been
+    ///   refused would never get in again beside those that have not
+    public boolean isSurplus(boolean first) {
+      synchronized (Credit.this) {
+        long ownBytes = account.heldBytes - bytes;
+        long allBytes = account.window.apartBytes - bytes;
+        if (!account.apart || ownBytes < QUIET_BYTES) {
+          return account.apart && allBytes >= mostBytes / 2;
+        }
+        return allBytes >= mostBytes / 4
+            || (!first && ownBytes >= sizeOf(account.window) - allBytes);
+      }
+    }
+
+    /// Gives back the credit of some rows that are saved while the rest wait.
+    public void partlySaved(int savedBytes) {
+      synchronized (Credit.this) {
+        if (state == State.ARRIVED && savedBytes < bytes) {
+          bytes -= savedBytes;
+          account.count(-savedBytes);
+          account.window.savedBytes += savedBytes;
+          grantTo(account, clock.getAsLong());
+        }
       }
     }
 
@@ -164,7 +229,7 @@ public final class Credit {
           account.stalled = false;
         }
         Account before = leave();
-        account = account(key);
+        account = account(key, NO_SHARD);
         hold(State.ARRIVED);
         grantTo(before, nowNanos);
         return this;
@@ -214,6 +279,9 @@ public final class Credit {
         }
         long nowNanos = clock.getAsLong();
         account.window.savedBytes += savedBytes;
+        if (savedBytes > 0 && shard != NO_SHARD) {
+          account.window.shards.onSaved(shard, nowNanos);
+        }
         if (state == State.ARRIVED) {
           noteDelay(savedBytes > 0, nowNanos);
         }
@@ -247,12 +315,21 @@ public final class Credit {
 
     private void note(Trouble trouble) {
       for (String operator : named()) {
-        long sender = senderOf(operator);
+        long id = senderOf(operator);
         account.troubles.merge(
-            new Whose(operator, sender, account.key.backlog()), trouble, Trouble::and);
+            new Whose(operator, id, sender, account.key.backlog()), trouble, Trouble::and);
         if (partlyUnseen) {
-          account.troubles.merge(new Whose(operator, sender, false), trouble, Trouble::and);
+          account.troubles.merge(new Whose(operator, id, sender, false), trouble, Trouble::and);
         }
+      }
+    }
+
+    private void setApartIfLate(long nowNanos) {
+      if (state == State.ARRIVED && !account.apart && account.window.shards.isLate(shard)) {
+        Account before = leave();
+        account = account(before.key, shard);
+        hold(State.ARRIVED);
+        grantTo(before, nowNanos);
       }
     }
 
@@ -266,14 +343,12 @@ public final class Credit {
     private void hold(State holding) {
       state = holding;
       account.holding.add(this);
-      account.heldBytes += bytes;
-      account.window.heldBytes += bytes;
+      account.count(bytes);
     }
 
     private Account leave() {
       if (account.holding.remove(this)) {
-        account.heldBytes -= bytes;
-        account.window.heldBytes -= bytes;
+        account.count(-bytes);
       } else {
         account.waiting.remove(this);
         account.atHand.remove(this);
@@ -288,14 +363,34 @@ public final class Credit {
   }
 
   private static final class Window {
+    final LateShards shards;
+
     /// Each byte fades over [#WINDOW_WORK].
     double savedBytes;
 
     long heldBytes;
+
+    /// What late shards hold besides.
+    long apartBytes;
+
+    Window(Duration prompt) {
+      shards = new LateShards(prompt);
+    }
   }
 
-  /// As in a [Holdup].
-  private record Whose(String operator, long sender, boolean backlog) {}
+  /// @param lateShard its first slot, or [#NO_SHARD] for all that is not apart
+  private record AccountKey(FlowKey flow, int lateShard) {}
+
+  /// As in a [Holdup]. If the sender is no gateway, it is left out of reports that grow too long.
+  private record Whose(String operator, long gateway, long sender, boolean backlog) {
+    Whose withoutSender() {
+      return new Whose(operator, gateway, Origin.ANONYMOUS, backlog);
+    }
+
+    long id() {
+      return gateway != Origin.ANONYMOUS ? gateway : sender;
+    }
+  }
 
   private record Trouble(long delayNanos, long ageNanos, long retryNanos, boolean waiting) {
     Trouble and(Trouble other) {
@@ -310,6 +405,7 @@ public final class Credit {
   private static final class Account {
     final FlowKey key;
     final Window window;
+    final boolean apart;
     final SequencedSet<Grant> waiting = new LinkedHashSet<>();
 
     /// Those of the waiting whose bytes have all come.
@@ -337,17 +433,24 @@ public final class Credit {
 
     long heldBytes;
 
-    Account(FlowKey key, Window window) {
+    Account(FlowKey key, Window window, boolean apart) {
       this.key = key;
       this.window = window;
+      this.apart = apart;
+    }
+
+    void count(long bytes) {
+      heldBytes += bytes;
+      window.heldBytes += apart ? 0 : bytes;
+      window.apartBytes += apart ? bytes : 0;
     }
   }
 
   private final long mostBytes;
   private final LongSupplier clock;
-  private final Window live = new Window();
-  private final Window backlog = new Window();
-  private final Map<FlowKey, Account> accounts = new LinkedHashMap<>();
+  private final Window live = new Window(Holdup.PROMPT);
+  private final Window backlog = new Window(Holdup.BACKLOG_PROMPT);
+  private final Map<AccountKey, Account> accounts = new LinkedHashMap<>();
   private final LimitRefusals limited = new LimitRefusals();
   private long tickedNanos;
   private long grants;
@@ -368,7 +471,7 @@ public final class Credit {
 
   /// The same for a request that has `queued` for something else already.
   public synchronized Grant ask(FlowKey key, int bytes, Duration queued, Runnable onGranted) {
-    Account account = account(key);
+    Account account = account(key, NO_SHARD);
     Grant grant = new Grant(account, bytes, onGranted);
     grant.begunNanos -= queued.toNanos();
     if (account.waiting.isEmpty() && hasCredit(account)) {
@@ -394,19 +497,19 @@ public final class Credit {
 
   /// Counts bytes that have been read already.
   public synchronized Grant take(FlowKey key, int bytes) {
-    Grant grant = new Grant(account(key), bytes, () -> {});
+    Grant grant = new Grant(account(key, NO_SHARD), bytes, () -> {});
     grant.hold(State.ARRIVED);
     return grant;
   }
 
   /// Whether the flow's oldest uploads seem to lie on dead links, so that new ones go first.
   public synchronized boolean isStalled(FlowKey key) {
-    Account account = accounts.get(key);
+    Account account = accounts.get(new AccountKey(key, NO_SHARD));
     return account != null && account.stalled;
   }
 
   public synchronized long heldBytes() {
-    return live.heldBytes + backlog.heldBytes;
+    return live.heldBytes + live.apartBytes + backlog.heldBytes + backlog.apartBytes;
   }
 
   /// How many requests are not being read for lack of credit.
@@ -421,11 +524,12 @@ public final class Credit {
     tickedNanos = nowNanos;
     live.savedBytes *= fade;
     backlog.savedBytes *= fade;
-    List<Holdup> holdups = new ArrayList<>();
+    setLateShardsApart(nowNanos);
+    Map<Whose, Trouble> troubles = new LinkedHashMap<>();
     List<Account> wanting = new ArrayList<>();
     for (Account account : accounts.values()) {
       review(account, nowNanos);
-      account.troubles.forEach((whose, trouble) -> report(whose, trouble, holdups, nowNanos));
+      account.troubles.forEach((whose, trouble) -> troubles.merge(whose, trouble, Trouble::and));
       account.troubles.clear();
       if (!account.waiting.isEmpty()) {
         wanting.add(account);
@@ -435,9 +539,36 @@ public final class Credit {
     wanting.sort(
         Comparator.comparingLong(account -> account.waiting.getFirst().sinceNanos - nowNanos));
     wanting.forEach(account -> grantTo(account, nowNanos));
-    return Stream.of(holdups, limited.take(nowNanos))
+    return Stream.of(holdupsOf(troubles, nowNanos), limited.take(nowNanos))
         .flatMap(some -> Holdup.fewer(some).stream())
         .toList();
+  }
+
+  private void setLateShardsApart(long nowNanos) {
+    List<Grant> handedOn =
+        accounts.values().stream()
+            .flatMap(account -> account.holding.stream())
+            .filter(grant -> grant.shard != NO_SHARD)
+            .toList();
+    for (Grant grant : handedOn) {
+      grant.account.window.shards.onHeld(grant.shard, nowNanos - grant.handedOnNanos, nowNanos);
+    }
+    live.shards.review(nowNanos);
+    backlog.shards.review(nowNanos);
+    handedOn.forEach(grant -> grant.setApartIfLate(nowNanos));
+  }
+
+  /// Each may give two holdups, and too many of those would hold up everyone.
+  private static List<Holdup> holdupsOf(Map<Whose, Trouble> troubles, long nowNanos) {
+    boolean many = 2 * troubles.size() > Holdup.MOST_NAMED;
+    Map<Whose, Trouble> told = new LinkedHashMap<>();
+    troubles.forEach(
+        (whose, trouble) ->
+            told.merge(
+                many || whose.backlog() ? whose.withoutSender() : whose, trouble, Trouble::and));
+    List<Holdup> holdups = new ArrayList<>();
+    told.forEach((whose, trouble) -> report(whose, trouble, holdups, nowNanos));
+    return holdups;
   }
 
   private static void review(Account account, long nowNanos) {
@@ -462,35 +593,37 @@ public final class Credit {
       if (trouble.retryNanos > 0
           || trouble.waiting
           || trouble.delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
-        holdups.add(new Holdup(Kind.BACKLOG, whose.operator(), whose.sender(), 0, untilNanos));
+        holdups.add(new Holdup(Kind.BACKLOG, whose.operator(), whose.id(), 0, untilNanos));
       }
     } else if (trouble.retryNanos > 0) {
-      holdups.add(new Holdup(Kind.REFUSED, whose.operator(), whose.sender(), 0, untilNanos));
+      holdups.add(new Holdup(Kind.REFUSED, whose.operator(), whose.id(), 0, untilNanos));
     } else {
       if (trouble.delayNanos > Holdup.PROMPT.toNanos()) {
         holdups.add(
-            new Holdup(
-                Kind.LATE, whose.operator(), whose.sender(), trouble.delayNanos, untilNanos));
+            new Holdup(Kind.LATE, whose.operator(), whose.id(), trouble.delayNanos, untilNanos));
       }
       if (trouble.ageNanos > trouble.delayNanos + Holdup.PROMPT.toNanos()) {
         holdups.add(
-            new Holdup(
-                Kind.BEHIND, whose.operator(), whose.sender(), trouble.ageNanos, untilNanos));
+            new Holdup(Kind.BEHIND, whose.operator(), whose.id(), trouble.ageNanos, untilNanos));
       }
     }
   }
 
-  private Account account(FlowKey key) {
-    return accounts.computeIfAbsent(key, _ -> new Account(key, key.backlog() ? backlog : live));
+  private Account account(FlowKey key, int lateShard) {
+    return accounts.computeIfAbsent(
+        new AccountKey(key, lateShard),
+        _ -> new Account(key, key.backlog() ? backlog : live, lateShard != NO_SHARD));
+  }
+
+  private long sizeOf(Window window) {
+    return Math.min(mostBytes / 2, LEAST_WINDOW_BYTES + (long) window.savedBytes);
   }
 
   /// A request of any size is let in while there is some credit, so none is too large.
   private boolean hasCredit(Account account) {
     Window window = account.window;
-    long windowBytes = Math.min(mostBytes / 2, LEAST_WINDOW_BYTES + (long) window.savedBytes);
-    return account.heldBytes < QUIET_BYTES
-        ? window.heldBytes < mostBytes
-        : account.heldBytes < windowBytes - window.heldBytes;
+    return window.heldBytes + window.apartBytes < mostBytes
+        && account.heldBytes < Math.max(QUIET_BYTES, sizeOf(window) - window.heldBytes);
   }
 
   private void grantTo(Account account, long nowNanos) {
