@@ -193,7 +193,10 @@ final class Bundles implements AutoCloseable {
       int nodes = 0;
       for (var each : pipes.entrySet()) {
         Pipe<Sent> pipe = each.getValue();
-        List<List<Sent>> taken = pipe.waiting().isEmpty() ? List.of() : pipe.take(nowNanos);
+        List<List<Sent>> taken =
+            pipe.waiting().isEmpty()
+                ? List.of()
+                : pipe.take(group -> areQueuedAt(group, nowNanos), nowNanos);
         taken.forEach(
             parcels -> due.add(new Bundle(each.getKey(), pipe, parcels, pipe.bytesOf(parcels))));
         nodes += taken.isEmpty() ? 0 : 1;

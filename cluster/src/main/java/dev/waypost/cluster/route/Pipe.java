@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /// The parcels for one other node: which may leave now, and whether that node is getting on.
 ///
@@ -31,6 +32,11 @@ final class Pipe<T> {
     LIGHT,
     LIVE,
     BACKLOG
+  }
+
+  private static final class Filling<T> {
+    final List<T> parcels = new ArrayList<>();
+    long bytes;
   }
 
   private final Function<T, Parcel> parcelOf;
@@ -59,7 +65,10 @@ final class Pipe<T> {
   }
 
   /// Removes the bundles that may leave now. Each stream keeps its order.
-  List<List<T>> take(long nowNanos) {
+  ///
+  /// @param isLate tells the shards that keep parcels waiting. Each has bundles of its own, or its
+  ///   parcels would hold up the replies to the others'
+  List<List<T>> take(Predicate<String> isLate, long nowNanos) {
     fade(nowNanos);
     long windowBytes = LEAST_WINDOW_BYTES + (long) carriedBytes;
     long bundleBytes = Math.min(MAX_BUNDLE_BYTES, windowBytes / 4);
@@ -68,10 +77,11 @@ final class Pipe<T> {
       Parcel parcel = parcelOf.apply(each);
       ranks.merge(parcel.stream(), rankOf(parcel), (a, b) -> a.compareTo(b) > 0 ? a : b);
     }
+    Map<String, Boolean> late = new HashMap<>();
     List<List<T>> bundles = new ArrayList<>();
     List<T> left = new ArrayList<>();
     for (Rank rank : Rank.values()) {
-      long bytes = bundleBytes;
+      Map<String, Filling<T>> filling = new HashMap<>();
       for (T each : waiting) {
         if (ranks.get(parcelOf.apply(each).stream()) != rank) {
           continue;
@@ -80,12 +90,16 @@ final class Pipe<T> {
           left.add(each);
           continue;
         }
-        if (bytes >= bundleBytes) {
-          bundles.add(new ArrayList<>());
-          bytes = 0;
+        String group = parcelOf.apply(each).group();
+        String whose = late.computeIfAbsent(group, isLate::test) ? group : "";
+        Filling<T> bundle = filling.get(whose);
+        if (bundle == null || bundle.bytes >= bundleBytes) {
+          bundle = new Filling<>();
+          filling.put(whose, bundle);
+          bundles.add(bundle.parcels);
         }
-        bundles.getLast().add(each);
-        bytes += bytesOf(each);
+        bundle.parcels.add(each);
+        bundle.bytes += bytesOf(each);
         flyingBytes += bytesOf(each);
       }
     }

@@ -6,11 +6,33 @@ import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
 import dev.waypost.testing.KnownBug;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class PipeTest {
   private static final int BYTES_A_SECOND = 100_000;
+
+  @Test
+  void aLateShardsParcelsTravelApartAndInOrder() {
+    var pipe = new Pipe<Parcel>(parcel -> parcel, 0);
+    for (int batch = 0; batch < 2; batch++) {
+      for (String group : List.of("late", "a", "b")) {
+        pipe.add(
+            new Parcel(
+                group,
+                false,
+                SlotRange.ALL,
+                group.hashCode(),
+                batch,
+                Origin.anonymous(0),
+                new byte[9]));
+      }
+    }
+    assertThat(pipe.take("late"::equals, 0))
+        .map(bundle -> bundle.stream().map(parcel -> parcel.group() + parcel.batch()).toList())
+        .containsExactly(List.of("late0", "late1"), List.of("a0", "b0", "a1", "b1"));
+  }
 
   @Test
   @KnownBug("slow-link-large-post-always-503")
@@ -23,7 +45,7 @@ class PipeTest {
     }
     Queue<Integer> onLink = new ArrayDeque<>();
     for (long nanos = 0; nanos < 30_000_000_000L; ) {
-      pipe.take(nanos).forEach(bundle -> onLink.add(pipe.bytesOf(bundle)));
+      pipe.take(_ -> false, nanos).forEach(bundle -> onLink.add(pipe.bytesOf(bundle)));
       int bytes = onLink.remove();
       nanos += bytes * 1_000_000_000L / BYTES_A_SECOND;
       var _ = pipe.onCall(nanos);
