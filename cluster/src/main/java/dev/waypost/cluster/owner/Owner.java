@@ -111,6 +111,9 @@ public final class Owner implements Ownership {
   private long catalogVersion;
   private long catalogAwaited;
 
+  /// It holds this owner and its engine until it is done, and no edit may ever come.
+  private CompletableFuture<?> nextEdit = CompletableFuture.completedFuture(null);
+
   Owner(ShardMachine machine, Shard shard, Surroundings node, Owners owners, long term) {
     this.term = term;
     this.owners = owners;
@@ -294,6 +297,7 @@ public final class Owner implements Ownership {
       group.restart(e);
     } finally {
       stopped = true;
+      nextEdit.cancel(false);
       Optional.ofNullable(followers).ifPresent(led -> led.stop(notOwner()));
       owners.count(-1);
       owners.cadence().leave(waker);
@@ -403,7 +407,8 @@ public final class Owner implements Ownership {
     }
     if (catalogAwaited <= held) {
       catalogAwaited = held + 1;
-      var _ = node.catalog().await(catalogAwaited).thenRun(this::wake);
+      nextEdit = node.catalog().await(catalogAwaited).copy();
+      var _ = nextEdit.thenRun(this::wake);
     }
     return Long.MAX_VALUE;
   }
