@@ -1,8 +1,11 @@
-# Open: a review undoes the reboot of a tracker that sends batches
+# A review undid the reboot of a tracker that sends batches
 
 - **Found by:** a model that tested the fixes of order and reviews. Release 0.6.0 has it too.
-- **Steps:** Start one node with default settings, and save a yard from longitude 20.0075 to 20.0175 and latitude 50 to 50.01. A van at latitude 50.005 takes 21 positions, 5 s apart, from longitude 20 eastwards in steps of 0.0014. It posts them live, three in a request. The first nine have `seq` 1000 to 1008 and true times. The other twelve have `seq` 1 to 12 and times that are two hours early. Wait until `/v1/settled` is true, and list the visits for another 12 s.
-- **How it showed:** The log rightly has the enter, and the exit in epoch 1. The stay of about 40 s is then listed as open, with 10 s, and nothing is named. With one position in a request it is right. In `replay --visits`, 70 of 1,016 generated trips with `seq`, `time` and one fault had right alerts and such wrong visits, unnamed.
-- **Cause, inferred:** The review sorts the track by time, and numbers and times then rise together. `ClockFaults` and `ArrivalClock` see a live clock's step only if positions come singly. So the part after the reboot passes for an earlier backlog, though the engine began an epoch there.
-- **Fix:** None yet.
-- **Test:** `SetBackInBatchesTest.aReviewKeepsTheStayOfOneWhoseCounterRestartsToo` is marked as a known bug. `asItDoesWhenThePositionsComeSingly` is its control.
+- **How it showed:** A van posted three positions at a time, and rebooted in a yard with a new count and a clock that was two hours early. The alerts were right. A review then listed the finished stay as open, and nothing was named. A recomputation did the same.
+- **Cause:** A review first judges a stretch in which the engine doubted the clock as if that were sound, and overrules the engine unless it finds a fault itself. It sees a live clock's step only where positions come singly. So the part after the reboot passed for an earlier backlog.
+- **Fix:** The engine's doubt stands until the track refutes it. It is refuted if the earlier clock shows again, if the track goes on without a break from the step to the newest position, if a counter rises through all, or if the positions came shuffled. The engine's doubts are kept for two days, so a recomputation asks a second engine about such a step.
+- **Numbers:** Of 3,000 generated trips with one fault of the clock or the counter, 601 had right alerts and wrong visits. Now 43 have, and none that was right is wrong. The gate of sound trips is unchanged.
+- **Cost:** A sound tracker for which the engine has begun a false epoch keeps it, and is named, if its late positions came in order, have a hole and are the last that it sent. That was one of 4,000 generated trips on very poor links. A recomputation sorts each track once more. No format changes.
+- **What failed:** Letting any contradiction in the stretch uphold the doubt, and any lasting lag, left only 28 trips wrong. But it failed three stories of `TroubledTripsTest` and `TwinsTest`, whose trackers are sound.
+- **What is left:** Those 43 were not all traced. In those that were read, the clock went back by so little that the track shows no break, or the new count happens to lead up to the old one.
+- **Test:** `SetBackInBatchesTest.aStayOutlastsARebootWithAnEarlierTime`.

@@ -17,7 +17,16 @@ final class ClockDoubts {
   /// All of one device's [ClockDoubt]s.
   ///
   /// @param micros when the last of them was logged
-  record Doubt(long micros, long fromMillis, long toMillis) {}
+  /// @param isQuestioned whether it stands only if the track has [Contradictions] there
+  record Doubt(long micros, long fromMillis, long toMillis, boolean isQuestioned) {
+    Doubt(long micros, long fromMillis, long toMillis) {
+      this(micros, fromMillis, toMillis, false);
+    }
+
+    Doubt questioned() {
+      return new Doubt(micros, fromMillis, toMillis, true);
+    }
+  }
 
   private static final String PREFIX = "doubt/";
   private static final long HOUR_MICROS = 1000 * Limits.HOUR;

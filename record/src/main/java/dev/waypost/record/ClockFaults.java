@@ -33,7 +33,17 @@ final class ClockFaults {
   private static final int MOST_PACERS = 64;
 
   /// The times, both included, that a fault touches.
-  record Fault(long fromMillis, long toMillis) {}
+  record Fault(long fromMillis, long toMillis) {
+    static Fault between(SavedRow one, SavedRow other) {
+      return new Fault(
+          Math.min(one.timeMillis(), other.timeMillis()),
+          Math.max(one.timeMillis(), other.timeMillis()));
+    }
+
+    boolean overlaps(Fault other) {
+      return fromMillis <= other.toMillis && other.fromMillis <= toMillis;
+    }
+  }
 
   private final List<SavedRow> rows = new ArrayList<>();
   private final Predicate<SavedRow> isInside;
@@ -389,12 +399,11 @@ final class ClockFaults {
   }
 
   private void found(SavedRow one, SavedRow other) {
-    long from = Math.min(one.timeMillis(), other.timeMillis());
-    long to = Math.max(one.timeMillis(), other.timeMillis());
-    if (Times.isWild(from, to)) {
+    Fault fault = Fault.between(one, other);
+    if (Times.isWild(fault.fromMillis, fault.toMillis)) {
       Stream.of(one, other).filter(isInside).forEach(row -> found(row, row));
     } else if (isInside.test(one) || isInside.test(other)) {
-      faults.add(new Fault(from, to));
+      faults.add(fault);
     }
   }
 }

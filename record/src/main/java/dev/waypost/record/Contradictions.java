@@ -7,6 +7,7 @@ import dev.waypost.engine.sequence.Times;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.record.ClockFaults.Fault;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,6 +25,10 @@ final class Contradictions {
 
   private final List<Fault> found = new ArrayList<>();
 
+  /// Steps back that the track has not filled, and after which the earlier clock never showed
+  /// again.
+  private final List<Fault> unrefuted = new ArrayList<>();
+
   Contradictions(List<SavedRow> positions) {
     track = new Continuity(positions);
     rows = track.rows();
@@ -38,14 +43,22 @@ final class Contradictions {
     if (came.length > 0 && !isLedUpTo(came[0])) {
       add(rows.getFirst(), rows.get(came[0]));
     }
+    if (rows.stream().allMatch(row -> row.seq() != ABSENT)) {
+      unrefuted.removeIf(step -> !bearOut(step)); // The counter puts those before the newest too.
+    }
   }
 
   boolean bearOut(Fault suspected) {
-    return found.stream()
-        .anyMatch(
-            each ->
-                each.fromMillis() <= suspected.toMillis()
-                    && suspected.fromMillis() <= each.toMillis());
+    return found.stream().anyMatch(suspected::overlaps);
+  }
+
+  /// The live engine has had grounds of its own, so its doubt also stands while nothing refutes it.
+  boolean uphold(Fault doubted) {
+    return unrefuted.stream().anyMatch(doubted::overlaps);
+  }
+
+  List<Fault> unrefuted() {
+    return unrefuted;
   }
 
   /// A counter orders positions that share a time, as heartbeats and whole minutes do.
@@ -105,18 +118,37 @@ final class Contradictions {
     for (int i = came.length - 1; i >= 0; i--) {
       bestLeadFrom[i] = Math.max(bestLeadFrom[i + 1], rows.get(came[i]).leadMillis());
     }
-    for (int newest = 0, i = 0; i < came.length; i++) {
+    for (int newest = 0, left = -1, i = 0; i < came.length; i++) {
       SavedRow row = rows.get(came[i]);
       if (came[i] >= newest) {
         newest = came[i];
-      } else if (row.seq() == ABSENT
-          && bestLeadFrom[i] < rows.get(newest).leadMillis() - Limits.CLOCK_TOLERANCE_MILLIS
-          && !(came[i] > came[0] && goesOnTo(came[i]) && track.leads(row, rows.get(newest)))
-          && came.length - i >= Limits.RESET_POSITIONS
-          && !row.cameWith(rows.get(came[came.length - 1]))) {
-        add(row, rows.get(newest));
+      } else if (bestLeadFrom[i] < rows.get(newest).leadMillis() - Limits.CLOCK_TOLERANCE_MILLIS) {
+        boolean leadsOn = track.leads(row, rows.get(newest));
+        if (!leadsOn && newest != left && followEachOther(came, i, newest)) {
+          unrefuted.add(Fault.between(row, rows.get(newest)));
+        }
+        left = leadsOn ? left : newest;
+        if (row.seq() == ABSENT
+            && !(leadsOn && came[i] > came[0] && goesOnTo(came[i]))
+            && came.length - i >= Limits.RESET_POSITIONS
+            && !row.cameWith(rows.get(came[came.length - 1]))) {
+          add(row, rows.get(newest));
+        }
       }
     }
+  }
+
+  /// Whether most of those that came in a row behind the newest lie beside the one that came before
+  /// them. A clock gives its positions so, and a shuffled backlog does not.
+  private static boolean followEachOther(int[] came, int from, int newest) {
+    int[] behind = Arrays.stream(came, from, came.length).takeWhile(at -> at < newest).toArray();
+    int[] sorted = Arrays.stream(behind).sorted().toArray();
+    int[] ranks = Arrays.stream(behind).map(at -> Arrays.binarySearch(sorted, at)).toArray();
+    long beside =
+        IntStream.range(1, ranks.length)
+            .filter(i -> Math.abs(ranks[i] - ranks[i - 1]) == 1)
+            .count();
+    return 2 * beside >= ranks.length - 1;
   }
 
   /// For the ends of so many positions that each came at about its pace after the one before. Two
@@ -142,9 +174,6 @@ final class Contradictions {
   }
 
   private void add(SavedRow one, SavedRow other) {
-    found.add(
-        new Fault(
-            Math.min(one.timeMillis(), other.timeMillis()),
-            Math.max(one.timeMillis(), other.timeMillis())));
+    found.add(Fault.between(one, other));
   }
 }

@@ -106,7 +106,7 @@ final class HindsightRun {
       timekeeping.see(window.rows());
       whole = parts.size() == 1 ? window : null;
       long faultMillis = Long.MIN_VALUE;
-      for (SavedTrack sound : SoundStretches.of(archive, window, null)) {
+      for (SavedTrack sound : SoundStretches.inHindsight(archive, window)) {
         if (sound.beginsAtFault()) {
           endRun(TrueVisits.Edge.FAULT, nowMillis);
           noteFault(faultMillis, sound.soundFromMillis());

@@ -39,7 +39,7 @@ record Present(
         stamp,
         nowMillis,
         catalogVersion,
-        null,
+        mistake.questioned(),
         hasRetention,
         isEnd);
   }

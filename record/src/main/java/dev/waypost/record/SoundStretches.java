@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import dev.waypost.engine.Rerun;
 import dev.waypost.engine.tick.Limits;
 import dev.waypost.model.Position;
 import dev.waypost.record.ClockFaults.Fault;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Puts a window's positions in the order in which they were taken. Their own times give that
@@ -21,6 +23,36 @@ final class SoundStretches {
   ///
   /// @param doubt where the live engine did not go by the device's times
   static List<SavedTrack> of(Archive archive, Window window, ClockDoubts.@Nullable Doubt doubt) {
+    return stretches(archive, window, live -> doubt == null ? List.of() : faultsOf(doubt, live));
+  }
+
+  /// For a track of any age. The live engine's doubts are kept for only two days, so another engine
+  /// is asked about the steps back that nothing has refuted.
+  static List<SavedTrack> inHindsight(Archive archive, Window window) {
+    return stretches(
+        archive,
+        window,
+        live -> {
+          List<Fault> steps = new Contradictions(live).unrefuted();
+          long doubtedMillis = steps.isEmpty() ? 0 : firstDoubtedMillis(archive, window);
+          return steps.stream().filter(step -> step.toMillis() >= doubtedMillis).toList();
+        });
+  }
+
+  private static long firstDoubtedMillis(Archive archive, Window window) {
+    List<SavedRow> came = Repeats.without(window.positions(false));
+    Position first = came.getFirst().position();
+    var run = new Rerun(archive.edits(), first.operator(), first.device(), archive.hasTrueClock());
+    long version = archive.edits().catalog().horizon().version();
+    came.forEach(row -> run.add(row.position(), row.arrivalMillis(), version));
+    run.advanceTo(came.getLast().arrivalMillis() + Limits.HOUR, version);
+    run.takeDoubt();
+    return run.doubtedMillis();
+  }
+
+  /// @param doubted gives the faults that an engine has found among the live positions
+  private static List<SavedTrack> stretches(
+      Archive archive, Window window, Function<List<SavedRow>, List<Fault>> doubted) {
     List<SavedRow> live = live(window);
     List<SavedRow> imported = ImportedRows.beside(live, sorted(window.positions(true)));
     List<Fault> faults = new ArrayList<>(ClockFaults.in(imported, window::holds));
@@ -28,9 +60,7 @@ final class SoundStretches {
       faults.addAll(faultsIn(window, live));
     }
     live.removeIf(row -> !window.holds(row));
-    if (doubt != null) {
-      faults.add(faultOf(doubt, live));
-    }
+    faults.addAll(doubted.apply(live));
     faults.sort(Comparator.comparingLong(Fault::fromMillis));
     return cut(joined(archive, window, live, imported), faults);
   }
@@ -92,13 +122,16 @@ final class SoundStretches {
   }
 
   /// It reaches to the latest time of those that had come by then.
-  private static Fault faultOf(ClockDoubts.Doubt doubt, List<SavedRow> sorted) {
+  private static List<Fault> faultsOf(ClockDoubts.Doubt doubt, List<SavedRow> sorted) {
     long lastMillis =
         sorted.stream()
             .filter(row -> row.hasFix() && row.arrivalMillis() <= doubt.micros() / 1000)
             .mapToLong(SavedRow::timeMillis)
             .reduce(doubt.fromMillis(), Math::max);
-    return new Fault(doubt.fromMillis(), Math.min(lastMillis, doubt.toMillis()));
+    var fault = new Fault(doubt.fromMillis(), Math.min(lastMillis, doubt.toMillis()));
+    return !doubt.isQuestioned() || new Contradictions(sorted).uphold(fault)
+        ? List.of(fault)
+        : List.of();
   }
 
   /// Other places that come straight after a position, with its time and number, are kept. The

@@ -1,5 +1,6 @@
 package dev.waypost.record;
 
+import static dev.waypost.engine.tick.Limits.DAY;
 import static dev.waypost.engine.tick.Limits.SECOND;
 import static dev.waypost.model.Position.ABSENT;
 import static dev.waypost.record.Town.OPERATOR;
@@ -10,11 +11,10 @@ import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
 import dev.waypost.model.Position;
 import dev.waypost.store.Selection;
-import dev.waypost.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A tracker sends three positions at a time, and its clock is set back.
@@ -39,26 +39,20 @@ class SetBackInBatchesTest extends WithVan {
         .hasSizeGreaterThan(1);
   }
 
-  @Test
-  @KnownBug("review-undoes-a-batch-trackers-reboot")
-  void aReviewKeepsTheStayOfOneWhoseCounterRestartsToo() throws Exception {
-    assertAStayOutlastsAReboot(3);
-  }
-
-  @Test
-  void asItDoesWhenThePositionsComeSingly() throws Exception {
-    assertAStayOutlastsAReboot(1);
-  }
-
-  private void assertAStayOutlastsAReboot(int batch) throws Exception {
+  /// With twelve in a request, all that follows the reboot comes at once.
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 3", "true, 12", "false, 1", "false, 3", "false, 12"})
+  void aStayOutlastsARebootWithAnEarlierTime(boolean hasSeq, int batch) throws Exception {
     List<Delivery> all = new ArrayList<>();
     for (int i = 0; i < 21; i++) {
       boolean isAfter = i >= 9;
-      long seq = isAfter ? i - 8L : 1_000L + i;
+      long seq = !hasSeq ? ABSENT : isAfter ? i - 8L : 1_000L + i;
+      int lastOfBatch = isAfter ? i + batch - 1 - (i - 9) % batch : i + 2 - i % 3;
       long millis = minute(0) + (5L * i - (isAfter ? 7_200 : 0)) * SECOND;
       var position =
           Position.of(OPERATOR, Story.DEVICE, seq, millis, Town.lat(i % 3), Town.lon(100 * i));
-      all.add(new Delivery(position, minute(0) + 5L * (i - i % batch + batch - 1) * SECOND + 100));
+      all.add(
+          new Delivery(position, minute(0) + 5L * (batch == 1 ? i : lastOfBatch) * SECOND + 100));
     }
     shard.edit(Zone.of(OPERATOR, "yard", Town.box(535, -500, 1_250, 500)));
     shard.deliver(all).settle();
@@ -68,5 +62,9 @@ class SetBackInBatchesTest extends WithVan {
     assertThat(shard.visits())
         .singleElement()
         .matches(visit -> visit.exitedAtMillis() != null, "closed");
+
+    shard.passUntil(minute(0) + 3 * DAY);
+    assertThat(shard.dossiers().doubts.of(OPERATOR, Story.DEVICE)).isNull();
+    assertThat(Jobs.preview(shard, van.job()).differences()).isEmpty();
   }
 }
