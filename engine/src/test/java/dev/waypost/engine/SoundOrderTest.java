@@ -201,6 +201,35 @@ class SoundOrderTest {
     }
   }
 
+  /// The copies come when their hashes have been forgotten, and while the first are being judged.
+  @ParameterizedTest
+  @ValueSource(ints = {20, 400})
+  void alsoIfTheirSharesAreSentAgainAtOnce(int apartMillis) {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      Road own = new Road();
+      own.zones(3, 500);
+      List<Position> all = new ArrayList<>();
+      double second = 0;
+      double meters = 0;
+      for (int n = 0; n < 350; n++) {
+        boolean stalls = n > 50 && n < 310 && random.nextInt(40) == 0;
+        second = Math.max(n / 2.0 + (stalls ? 6 : random.nextDouble(0.125)), second + 0.1);
+        meters = random.nextInt(4) == 0 ? random.nextDouble(1_500) : meters;
+        all.add(own.at(n + 1, second, meters));
+      }
+      Trip trip = own.trip.strict().live(all.subList(0, 50));
+      trip.pass(Duration.ofSeconds(150), Set.of(Trip.OPERATOR), Set.of());
+      List<List<Position>> shares =
+          List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      all.subList(50, all.size()).forEach(row -> shares.get(random.nextInt(3)).add(row));
+      for (int n = 0; n < 6; n++) {
+        trip.pass(Duration.ofMillis(apartMillis), Set.of(), Set.of()).send(shares.get(n % 3));
+      }
+      assertAsInOrder(trip, all);
+    }
+  }
+
   /// A gateway deals a backlog out to its connections, and has to send one share again.
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1", "3, 2", "8, 5"})

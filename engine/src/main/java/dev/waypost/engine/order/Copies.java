@@ -97,7 +97,8 @@ final class Copies {
     return false;
   }
 
-  /// Whether a position is a copy of a held one, of which there are more than hashes are kept.
+  /// Whether a position is a copy of a held one, of which there are more than hashes are kept. Amid
+  /// a counted run its number shows that, but at an end it could pass for one that goes on.
   static boolean isHeld(World world, Device device, Ledger ledger, Fix fix, Run position) {
     if (ledger.held.isEmpty() || !world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION)) {
       return false;
@@ -105,7 +106,11 @@ final class Copies {
     for (Run run : ledger.held.near(position)) {
       if (run.spans(position)
           && !ledger.recent.covers(run)
-          && (run.byTime || run.loose || !Habits.rhythm(device, ledger).fits(run, position))) {
+          && (run.byTime
+              || run.loose
+              || position.firstSeq == run.firstSeq
+              || position.firstSeq == run.lastSeq
+              || !Habits.rhythm(device, ledger).fits(run, position))) {
         world.meter.chargeWork(device, Effort.ofFinding(run.size));
         if (requireNonNull(run.rows).hasCopyOf(fix)) {
           return true;

@@ -251,6 +251,10 @@ final class Past {
                   && StatedOrder.holdsSoFar(ledger, onward, costs)))) {
         return onward;
       }
+      List<Run> besideCopies = SoundPast.besideCopies(ledger, runs, costs);
+      if (!besideCopies.isEmpty()) {
+        return besideCopies;
+      }
       if (trusting && awaitsLookUp(ledger, runs, now)) {
         return runs.stream()
             .filter(run -> !run.seen && isPlainlyAhead(device, ledger, run))

@@ -81,6 +81,24 @@ record SoundPast(List<Run> judged, List<Run> runs, long sinceMillis) {
     return of(ledger, costs.rhythm()) != null;
   }
 
+  /// The held runs that go on from such a past by both number and time, if all others lie within it
+  /// and may be copies. Otherwise none. Whatever those others prove to be, these come first.
+  static List<Run> besideCopies(Ledger ledger, List<Run> runs, Costs costs) {
+    Run front = ledger.front();
+    if (front == null || front.byTime || !front.isTimed()) {
+      return List.of();
+    }
+    List<Run> ahead =
+        runs.stream()
+            .dropWhile(run -> run.seen && !run.contradicts && run.lastSeq < front.lastSeq)
+            .toList();
+    return ahead.size() < runs.size()
+            && !Vetting.hasHadFault(ledger, costs)
+            && isFollowedBy(ledger, ahead, costs)
+        ? ahead
+        : List.of();
+  }
+
   boolean isWhole() {
     return runs.size() == judged.size();
   }
