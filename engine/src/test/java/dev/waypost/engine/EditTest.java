@@ -30,6 +30,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Zones that change under a device.
 class EditTest {
@@ -95,6 +96,57 @@ class EditTest {
     trip.stay(IN, 6).record(IN, 8);
     trip.stay(IN, 2).seconds(1).edit(MOVED);
     trip.seconds(40).expect(ENTERED).seconds(20).expect(ENTERED, "exit A 16 r2 zone_edit presumed");
+  }
+
+  /// It has gone quiet after three of its intervals.
+  @Test
+  void oneJumpFromAStandstillIsNotKnownToBeMotion() {
+    trip.stay(IN, 6).stay(IN.east(50), 1).edit(MOVED);
+    trip.seconds(14).expect(ENTERED).seconds(1).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+    trip.stay(IN, 6).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  void aJumpThatWouldRaiseAnAlertStillGetsItsMinute() {
+    trip.edit(zone("B", Shape.box(10.0015, 50.000, 10.002, 50.002)));
+    trip.stay(IN, 6).stay(IN.east(55), 1).edit(MOVED);
+    trip.seconds(64).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+    trip.seconds(1).expect(ENTERED, "exit A 7 r2 zone_edit presumed", "enter B 7 presumed");
+  }
+
+  @Test
+  void anEditWaitsIfItsOutcomeHangsOnTheJump() {
+    trip.stay(IN, 6).stay(IN.east(60), 1);
+    trip.edit(zone("A", Shape.box(10.000, 50.000, 10.0012, 50.002)));
+    trip.seconds(100).stay(IN, 6).expect(ENTERED);
+  }
+
+  @Test
+  void orIfTheDeviceSaysThatItMoves() {
+    trip.stay(IN, 6).live(List.of(trip.record(IN.east(50), 1).getFirst().withSpeed(10)));
+    trip.edit(MOVED);
+    trip.seconds(3_000).expect(ENTERED);
+  }
+
+  @Test
+  void orWhileItsNextPositionsMayBeBehindAStorm() {
+    trip.stay(IN, 6).seconds(5).send(trip.record(IN.east(50), 1), true).edit(MOVED);
+    trip.storm(50).expect(ENTERED).seconds(15).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {15, 50})
+  void aHeldLastPositionThatWasSlowOnItsWayPutsOffNoEdit(int jumpMeters) {
+    var last = trip.stay(IN, 6).record(IN.east(jumpMeters), 1);
+    trip.seconds(10).edit(MOVED);
+    trip.seconds(8).send(last).seconds(15).expect(ENTERED, "exit A 7 r2 zone_edit presumed");
+  }
+
+  @Test
+  @KnownBug("last-position-that-jumped-hides-an-edit")
+  void aJumpOfTwoPositionsIsNotKnownToBeMotion() {
+    trip.stay(IN, 6).stay(IN.east(50), 1).stay(IN.east(33), 1).edit(MOVED);
+    trip.seconds(100).expect(ENTERED, "exit A 8 r2 zone_edit presumed");
   }
 
   /// The shard's own stall is no part of its clock, but is part of the edit's time on the way.

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -674,14 +675,36 @@ final class ReferenceModel {
     return pairs.travelled || TrackFilter.isMoving(track, 0);
   }
 
+  private boolean hasOnlyJumped() {
+    return waiting.isEmpty()
+        && suspects.size() == 1
+        && suspects.getFirst().position().speedDmps() < 15
+        && pairs.borderline.isEmpty()
+        && !isMoving()
+        && TrackFilter.isStanding(track, 0);
+  }
+
+  private boolean isMovingOnlyByItsJump() {
+    return hasOnlyJumped() && onceBelieved(this::isMoving);
+  }
+
+  private boolean onceBelieved(BooleanSupplier test) {
+    boolean[] holds = {false};
+    presume(() -> holds[0] = test.getAsBoolean(), false);
+    return holds[0];
+  }
+
   /// Ten seconds after an edit came into force at `second`: sweeps the device if it is due.
   void sweepAfter(int second) {
     if (!waiting.isEmpty() && pairs.place != null && pairs.isBehind()) {
       Heard top = newestWithFix();
       sweepSoon |= !top.isWild() && top.timeMillis() < Story.millis(second);
     }
-    if (!isSilent() && waiting.isEmpty() && hasDoubts()) {
-      sweepSoon |= heardAt >= second - 120 && heardAt <= second + 2;
+    if (waiting.isEmpty() && hasDoubts() && (!isSilent() || isMovingOnlyByItsJump())) {
+      Heard top = newestWithFix();
+      long earlierMillis = Story.millis(second) - top.timeMillis();
+      boolean wasOnTheWay = !top.isWild() && earlierMillis > 0 && earlierMillis <= 120_000;
+      sweepSoon |= heardAt >= second - 120 && (heardAt <= second + 2 || wasOnTheWay);
     }
     if (isSilent() && heardAt >= second - 120) {
       presume(
@@ -700,6 +723,14 @@ final class ReferenceModel {
 
   /// Sweeps a device that has been silent for long enough.
   void sweepIfSilent(int now) {
+    long usual = Math.max(1_000, TrackFilter.usualIntervalMillis(track, 0));
+    if (sweepSoon
+        && (now - heardAt) * 1_000L >= Math.max(10_000, 3 * usual)
+        && (quiet ? isMovingOnlyByItsJump() : hasOnlyJumped())
+        && (quiet ? onceBelieved(() -> pairs.wouldAlert(now - 10)) : pairs.wouldAlert(now - 10))) {
+      pairs.sweepPast(suspects.getFirst(), now);
+      settleLate();
+    }
     if (isSilent() && (now - heardAt == 3_600 || (now - heardAt >= 10 && sweepSoon))) {
       sweepSoon = false;
       presume(

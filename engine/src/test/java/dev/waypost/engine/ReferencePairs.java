@@ -264,7 +264,7 @@ final class ReferencePairs {
         int number = pair.inForceAt(suspect);
         if (pair.isSettledBeyond(suspect, settledBefore)
             || pair.isPassedBy(suspect)
-            || !earlier.stream().allMatch(each -> pair.isIdle(each, suspect, number))) {
+            || !earlier.stream().allMatch(each -> pair.isIdle(each, placeOf(suspect), number))) {
           continue;
         }
         int before = alerts.size();
@@ -313,6 +313,29 @@ final class ReferencePairs {
       pair.applyEdits(number, place, latest, pair.last());
       if (alerts.size() > before) {
         pair.pin(number);
+      }
+    }
+  }
+
+  /// The same for the pairs whose outcome does not hang on whether one suspect is believed.
+  void sweepPast(Heard suspect, int second) {
+    if (!isAtOrBefore(suspect, settled)
+        && pairs.stream().anyMatch(pair -> pair.isPinned() && !pair.isLeftAloneBy(suspect))) {
+      return;
+    }
+    long millis = Story.millis(second);
+    long seq = suspect.position().seq();
+    var latest =
+        new Moment(suspect, millis, suspect.unobservedMillis(), seq, Alert.PRESUMED, place.noise);
+    for (Pair pair : pairs) {
+      int number = pair.inForce(pair.number, second - 1, second - 1, millis, Long.MAX_VALUE);
+      int before = alerts.size();
+      if (pair.isIdle(suspect, place, number)) {
+        pair.applyEdits(number, place, latest, suspect);
+      }
+      if (alerts.size() > before) {
+        pair.pin(number);
+        settled = suspect;
       }
     }
   }
@@ -541,10 +564,10 @@ final class ReferencePairs {
     }
 
     /// Whether a suspect changes nothing now, and under `revision` is where the later one is.
-    boolean isIdle(Heard suspect, Heard later, int revision) {
+    boolean isIdle(Heard suspect, Place later, int revision) {
       Place at = placeOf(suspect);
       boolean same =
-          holds(revision, placeOf(later))
+          holds(revision, later)
               ? holds(revision, at)
               : revision == 0 || zone(revision).deleted() || !keeps(revision, at);
       return same && isLeftAloneBy(suspect);

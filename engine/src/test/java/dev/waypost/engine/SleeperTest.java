@@ -149,11 +149,11 @@ class SleeperTest {
         .expect("enter A 10 zone_edit", "exit A 11");
   }
 
-  /// The glitch may as well be the start of a drive into a tunnel.
+  /// One could be a glitch, but these are the start of a drive into a tunnel.
   @Test
-  void aLastPositionThatJumpsPutsAnEditOffForTheHour() {
+  void twoLastPositionsThatLeadAwayPutAnEditOffForTheHour() {
     trip.edit(zone("A", A));
-    trip.stay(IN.east(-50), 20).stay(IN.east(50), 1).seconds(6);
+    trip.stay(IN.east(-50), 19).stay(IN, 1).stay(IN.east(50), 1).seconds(6);
     trip.edit(Zone.deletion(Trip.OPERATOR, "A"));
     trip.seconds(20).pass(ofMinutes(58)).expect("enter A 1 first_seen");
     trip.pass(ofMinutes(2)).expect("enter A 1 first_seen", "exit A 21 r2 zone_edit presumed");

@@ -289,6 +289,9 @@ public enum Provision {
   /// No revision of an operator's changes a time for which the zone is or was locked.
   LOCKS_KEEP_THEIR_TIME(Rules.V7),
 
+  /// One possible glitch does not make a silent device known to be moving, so edits reach it.
+  ONE_JUMP_PUTS_OFF_NO_EDIT(Rules.V7),
+
   /// An erasure takes a row with no `time` by the time of its entry, as well as by `received_at`.
   ERASURES_TAKE_ROWS_BY_BOTH_DATES(Rules.V7),
 

@@ -11,6 +11,7 @@ import dev.waypost.engine.state.Episodes;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.zone.Revisions;
 import dev.waypost.geo.zone.ZoneView;
+import dev.waypost.model.Alert;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +35,33 @@ public final class EarlyEdits {
 
   /// Carries out what is certain of the plan for `next`, which follows the suspects in `earlier`.
   public void report(Device device, Plan plan, List<Fix> earlier, Fix next, long decidedSeq) {
+    report(device, plan, earlier, next.timeMillis, next.unobservedDs, decidedSeq, 0);
+  }
+
+  /// The same for a silent device with one suspect, dating no alert after `latestMillis`.
+  public void sweep(Device device, ZoneView present, long latestMillis) {
+    Fix suspect = device.suspect(0, new Fix());
+    Plan plan = edits.planInPlace(device, present);
+    long millis = edits.clockAtEdits(device, plan, latestMillis);
+    report(
+        device, plan, List.of(suspect), millis, suspect.unobservedDs, suspect.seq, Alert.PRESUMED);
+  }
+
+  private void report(
+      Device device,
+      Plan plan,
+      List<Fix> earlier,
+      long latestMillis,
+      int unobservedDs,
+      long decidedSeq,
+      int flags) {
     Plan certain =
         plan.only(
             change ->
                 change.byEdit() && earlier.stream().allMatch(fix -> isIdle(device, change, fix)));
     if (!certain.changes().isEmpty() && leavePinnedAlone(device, earlier)) {
       Fix last = earlier.getLast();
-      edits.reportAhead(device, certain, last, next.timeMillis, next.unobservedDs, decidedSeq, 0);
+      edits.reportAhead(device, certain, last, latestMillis, unobservedDs, decidedSeq, flags);
       edits.pin(device, certain, _ -> true);
       if (!isSettled(device, last)) {
         device.extras(Device.PINS).pinnedAt = last.copy();

@@ -429,7 +429,7 @@ public final class Edits {
 
   /// For a clock that is still short of some edits' times, what it showed when the last was made.
   /// That does not hang on how long they took to reach the shard, as `nowMillis` does.
-  private long clockAtEdits(Device device, Plan plan, long nowMillis) {
+  long clockAtEdits(Device device, Plan plan, long nowMillis) {
     long editMillis =
         plan.changes.stream()
             .flatMapToInt(change -> IntStream.of(change.exit, change.enter))

@@ -5,6 +5,7 @@ import static dev.waypost.engine.tick.Limits.NEVER;
 import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Objects.requireNonNull;
 
+import dev.waypost.engine.edit.EarlyEdits;
 import dev.waypost.engine.edit.Edits;
 import dev.waypost.engine.episode.Transitions;
 import dev.waypost.engine.judge.Tracker;
@@ -36,6 +37,7 @@ public final class Silence {
   private final Transitions transitions;
   private final Tracker tracker;
   private final Edits edits;
+  private final EarlyEdits earlyEdits;
   private final ZoneView view = new ZoneView();
 
   /// Most of a review's engines never need it.
@@ -46,6 +48,7 @@ public final class Silence {
     this.world = world;
     this.transitions = transitions;
     this.edits = new Edits(world, transitions);
+    earlyEdits = new EarlyEdits(world, edits, transitions);
   }
 
   private Rehearsal rehearsal() {
@@ -131,25 +134,52 @@ public final class Silence {
       return device.heardAt() + SWEEP_GRACE_MILLIS;
     }
     device.set(Device.SWEEP_SOON, false);
-    if (asLeft(device).has(Device.MOVING)) {
+    if (!asLeft(device).has(Device.MOVING)) {
+      reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
+    } else if (Tracker.hasOnlyJumped(device)) {
+      sweepPastJump(device);
+    }
+    return NEVER;
+  }
+
+  /// The same for a device that is held up, if that is only by a jump which would raise an alert.
+  long attendHeld(Device device) {
+    if (!device.has(Device.SWEEP_SOON) || !Tracker.hasOnlyJumped(device)) {
       return NEVER;
     }
-    reclassifyIfDue(device, device.operator().gracedVersion, device.operator().gracedMillis);
+    long dueAt =
+        Math.max(Tracker.deadline(device), device.waitStart(device.heardAt()) + SWEEP_GRACE_MILLIS);
+    if (dueAt > device.now()) {
+      return dueAt;
+    }
+    sweepPastJump(device);
     return NEVER;
+  }
+
+  /// Does what the edits would do whether or not the jump is true, and leaves that undecided.
+  private void sweepPastJump(Device device) {
+    if (isDue(device, device.operator().gracedVersion, device.operator().gracedMillis)) {
+      long nowMillis = clockAt(device, world.wallMillis);
+      earlyEdits.sweep(device, ahead(device, world.version, nowMillis), nowMillis);
+    }
   }
 
   /// Only edits whose grace is over, which are those up to a version and a moment of ours, give
   /// cause to reclassify a device. But it is then judged by the newest revisions, as a position
   /// would be, so an edit that was undone meanwhile does nothing.
   void reclassifyIfDue(Device device, long version, long wallMillis) {
+    if (isDue(device, version, wallMillis)) {
+      reclassify(device, world.version, clockAt(device, world.wallMillis));
+    }
+  }
+
+  private boolean isDue(Device device, long version, long wallMillis) {
     Operator operator = device.operator();
     boolean editedSince =
         Math.max(operator.lastUndatedVersion(), operator.lastDatedVersion()) > version
             || operator.latestEffectiveMillis > wallMillis
             || device.has(Device.JOBS);
-    if (!editedSince || wouldAct(device, version, clockAt(device, wallMillis))) {
-      reclassify(device, world.version, clockAt(device, world.wallMillis));
-    }
+    return !editedSince || wouldAct(device, version, clockAt(device, wallMillis));
   }
 
   /// What the device's clock showed at a moment of ours that is not in the future.

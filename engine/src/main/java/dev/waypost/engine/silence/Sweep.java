@@ -7,6 +7,7 @@ import static dev.waypost.engine.tick.Limits.SWEEP_GRACE_MILLIS;
 import static java.util.Collections.emptySortedMap;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.waypost.engine.judge.Tracker;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Meter;
 import dev.waypost.engine.state.Operator;
@@ -538,7 +539,7 @@ public final class Sweep {
 
   private void visitRecent(Device device, Order order) {
     if (device.isHeldUp()) {
-      if (mayPrecede(device, order)) {
+      if (mayPrecede(device, order) || wasOnTheWay(device, order)) {
         device.set(Device.SWEEP_SOON, true); // Once its last position has been ruled on.
       }
       return;
@@ -547,6 +548,10 @@ public final class Sweep {
     long lastMillis = left.believedTimeMillis();
     boolean refused = device.waitStart(device.heardAt()) > device.heardAt();
     if (left.has(Device.MOVING)) {
+      if (Tracker.hasOnlyJumped(device)
+          && (mayPrecede(device, order) || wasOnTheWay(device, order))) {
+        device.set(Device.SWEEP_SOON, true);
+      }
       return;
     }
     boolean silent = device.heardAt() <= order.lastAt;
@@ -560,6 +565,14 @@ public final class Sweep {
       // Its silence may be a backlog that we refuse, or its last position was on the way.
       device.set(Device.SWEEP_SOON, true);
     }
+  }
+
+  /// Whether the device's last position, however late it came, was taken just before the edits.
+  private boolean wasOnTheWay(Device device, Order order) {
+    long earlierMillis = order.wallMillis - device.newestMillis();
+    return earlierMillis > 0
+        && earlierMillis <= RECENTLY_HEARD_MILLIS
+        && world.has(Provision.ONE_JUMP_PUTS_OFF_NO_EDIT);
   }
 
   /// Whether the device's last position may have come before the shard had the order's edits. They

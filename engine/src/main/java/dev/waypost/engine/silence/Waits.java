@@ -107,9 +107,10 @@ public final class Waits {
 
     long now = device.now();
     long next = endWaits(device, now);
-    if (device.has(Device.PLACED) && !device.isHeldUp() && !LateVisits.isInterrupted(device)) {
+    if (device.has(Device.PLACED) && !LateVisits.isInterrupted(device)) {
       boolean undecided = device.has(Device.QUIET);
-      next = Math.min(next, silence.attend(device));
+      next =
+          Math.min(next, device.isHeldUp() ? silence.attendHeld(device) : silence.attend(device));
       if (undecided && !device.has(Device.QUIET) && device.has(Device.WATCHED)) {
         next = Math.min(next, endWaits(device, now)); // A late visit may have waited for that.
       }
