@@ -87,6 +87,9 @@ public final class Senders {
     /// Until then, more that is late is expected: a retry, or what was behind a late batch.
     private long expectedUntilNanos;
 
+    /// When the first was closed of the batches that have been logged as backlog since a live one.
+    private @Nullable Long backlogSinceNanos;
+
     private long inCrowdUntilNanos;
     private long newestSentNanos;
 
@@ -115,6 +118,9 @@ public final class Senders {
       synchronized (Senders.this) {
         leave(backlog, nowNanos + (ageNanos > PROMPT.toNanos() ? ageNanos : 0), nowNanos);
         loggedUpToNanos = closedNanos;
+        if (!backlog || backlogSinceNanos == null) {
+          backlogSinceNanos = backlog ? Long.valueOf(closedNanos) : null;
+        }
         // Of a sender that we cannot see, we count only the delay beyond that of a prompt save.
         long sentNanos = isNamed() ? closedNanos : nowNanos - PROMPT.toNanos();
         newestNanos = later(newestNanos, sentNanos);
@@ -181,6 +187,15 @@ public final class Senders {
 
     private boolean isLateGateway(long nowNanos) {
       return nowNanos - loggedUpToNanos > PROMPT.toNanos() && isGateway() && isSeenLive(this);
+    }
+
+    /// Whether all that it sends queues behind its backlog here, and all is logged that a wait
+    /// which began with its last live batch could need.
+    private boolean isDeepInBacklog() {
+      return queued > 0
+          && queuedLive == 0
+          && backlogSinceNanos != null
+          && loggedUpToNanos - backlogSinceNanos > Holdup.GRACE.toNanos();
     }
 
     private boolean wasLate() {
@@ -393,7 +408,7 @@ public final class Senders {
                 && !mayBeStuck(sender, oldestNanos, nowNanos));
     for (Sender sender : behind ? known.values() : List.<Sender>of()) {
       // What it has for this shard may be in its own queue, behind what it has for a slower one.
-      if (sender.isNamed() && !isSeenLive(sender)) {
+      if (sender.isNamed() && !isSeenLive(sender) && !sender.isDeepInBacklog()) {
         long ageNanos = oldestNanos.getOrDefault(key(sender.id, EVERYONE), 0L);
         if (!sender.isGateway()) {
           ageNanos =
@@ -424,7 +439,7 @@ public final class Senders {
   }
 
   /// A named sender's trouble may be with another shard. Its batches here show how much of that is
-  /// this shard's too.
+  /// this shard's too, and whether it is a delay of live rows.
   private @Nullable Holdup asFarAsUnheard(Holdup report, long nowNanos) {
     Sender sender =
         Origin.isNamed(report.sender()) ? known.get(key(report.sender(), EVERYONE)) : null;
@@ -433,7 +448,10 @@ public final class Senders {
     }
     return switch (report.kind()) {
       case LATE, BEHIND ->
-          report.longerBy(Math.min(0, nowNanos - sender.loggedUpToNanos - report.delayNanos()));
+          sender.isDeepInBacklog()
+              ? new Holdup(Kind.BACKLOG, report.operator(), sender.id, 0, report.untilNanos())
+              : report.longerBy(
+                  Math.min(0, nowNanos - sender.loggedUpToNanos - report.delayNanos()));
       case REFUSED -> isSeenLive(sender) || isFresh(sender, nowNanos) ? null : report;
       default -> report;
     };

@@ -50,6 +50,8 @@ public final class WaitClock {
   private final Set<String> backlogPaused = new HashSet<>();
   private long countedNanos;
 
+  private final Map<String, Long> blockedSinceNanos = new HashMap<>();
+
   private long lookedNanos;
   private long outageEndNanos;
   private Set<String> barred = Set.of();
@@ -89,6 +91,13 @@ public final class WaitClock {
   /// only the end of a wait may free what their limit counts.
   public void setBarred(Set<String> operators) {
     barred = operators;
+  }
+
+  /// These are too, but for something that no wait can free. So theirs stand, for as long as they
+  /// do for any limit.
+  public void setBlocked(Set<String> operators) {
+    blockedSinceNanos.keySet().retainAll(operators);
+    operators.forEach(operator -> blockedSinceNanos.putIfAbsent(operator, lookedNanos));
   }
 
   /// The operators whose devices may have been trying in vain to reach the shard, at the last look.
@@ -140,6 +149,12 @@ public final class WaitClock {
         }
       }
     }
+    blockedSinceNanos.forEach(
+        (operator, sinceNanos) -> {
+          if (nowNanos - sinceNanos <= Holdup.LONGEST.toNanos() && mayStandForLimit(operator)) {
+            stopped.add(operator);
+          }
+        });
     limited.addAll(unheardFor(turnedAway, nowNanos));
     Set<String> unheard = outage || unsureNanos > 0 ? senders.unheard(nowNanos) : Set.of();
     if (outage) {

@@ -330,7 +330,8 @@ public final class Owner implements Ownership {
     if (cutting.isDone() && machine.checkpoints().isOverfull()) {
       cutting = log(new Command.Cut());
     }
-    boolean refusalEnded = refusals.look(scheduler.withThoseKeptAway(barred()));
+    boolean refusalEnded =
+        refusals.look(scheduler.withThoseKeptAway(owners.verdicts().barred(), blocked.keySet()));
     long held =
         moveTurn.mostVersion(
             node.catalog().version(),
@@ -378,12 +379,6 @@ public final class Owner implements Ownership {
         yield landed || scheduler.isWorthWaking() ? 0 : most;
       }
     };
-  }
-
-  private Set<String> barred() {
-    Set<String> barred = owners.verdicts().barred();
-    barred.addAll(blocked.keySet());
-    return barred;
   }
 
   /// How long until the engine's debt wants an entry. One in flight may have paid it.

@@ -169,12 +169,14 @@ public final class Scheduler {
     waits.onOutage(lasts, nowNanos);
   }
 
-  /// Takes the operators that are refused all positions. Returns them, with all others whose
-  /// devices may be trying in vain.
-  Set<String> withThoseKeptAway(Set<String> barred) {
+  /// Takes the operators that are refused all positions, at a limit or for their sinks. Returns
+  /// them, with all others whose devices may be trying in vain.
+  Set<String> withThoseKeptAway(Set<String> barred, Set<String> blocked) {
     waits.setBarred(barred);
+    waits.setBlocked(blocked);
     Set<String> all = waits.triedInVain();
     all.addAll(barred);
+    all.addAll(blocked);
     return all;
   }
 

@@ -291,6 +291,15 @@ class WaitClockTest {
   }
 
   @Test
+  void noWaitFreesASpoolSoAnOperatorThatIsRefusedForItsSinkStands() {
+    clock.setBlocked(Set.of("a"));
+    WaitTime time = run(900_000, () -> send(HTTP, "b", 0));
+    assertThat(counted("a", time)).isZero();
+    assertThat(counted("b", time)).isGreaterThan(899_000);
+    assertThat(counted("a", run(9_000, () -> {}))).isEqualTo(9_000);
+  }
+
+  @Test
   void aLoneRefusedDeviceHidesNoSilenceOnceItsOperatorHasBeenHeard() {
     run(1_000, () -> send(HTTP, "a", 0));
     long began = nowMillis;
@@ -590,6 +599,30 @@ class WaitClockTest {
     WaitTime time = run(5_000, late);
     assertThat(counted("slow1", time)).isZero();
     assertThat(counted("alone", time)).isEqualTo(5_000);
+  }
+
+  /// The node that has read them cannot know that they queue as backlog, and reports them as late.
+  @Test
+  void liveRowsBehindTheirSendersLongBacklogStopNoLiveWait() {
+    WaitTime time = whileLiveRowsQueueBehindBacklogOf(5_000);
+    assertThat(counted("of1", time)).isEqualTo(2_000);
+    assertThat(time.backlogPaused()).isNotEmpty();
+  }
+
+  @Test
+  void behindAShortOneTheyMayBeWhatALiveWaitIsFor() {
+    assertThat(counted("of1", whileLiveRowsQueueBehindBacklogOf(1_000))).isLessThanOrEqualTo(500);
+  }
+
+  private WaitTime whileLiveRowsQueueBehindBacklogOf(long millis) {
+    byte[] rows = rowsOf("of", 2);
+    run(10_000, () -> carry(GATEWAY, rows, false, 0));
+    run(millis, () -> carry(GATEWAY, rows, true, 0));
+    long since = nowMillis;
+    var _ = senders.onQueued(GATEWAY, EVERYONE, true, since * MILLI, since * MILLI);
+    return run(
+        2_000,
+        () -> List.of(Kind.LATE, Kind.BEHIND).forEach(k -> report(k, GATEWAY, nowMillis - since)));
   }
 
   @ParameterizedTest
