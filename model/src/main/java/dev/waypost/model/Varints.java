@@ -3,6 +3,9 @@ package dev.waypost.model;
 /// The arithmetic of varints of up to eight bytes, each held in one little-endian word.
 /// [Long#compress] would be shorter, but is slow on many processors.
 public final class Varints {
+  /// That of the longest varint.
+  public static final int MOST_BYTES = 10;
+
   private static final long TOPS = 0x8080_8080_8080_8080L;
   private static final long ONES = TOPS >>> 7;
 
@@ -44,6 +47,20 @@ public final class Varints {
     long pairs = (fours & 0x0000_3fff_0000_3fffL) | ((fours << 2) & 0x3fff_0000_3fff_0000L);
     long sevens = (pairs & 0x007f_007f_007f_007fL) | ((pairs << 1) & 0x7f00_7f00_7f00_7f00L);
     return sevens | (TOPS & (-1L >>> Long.numberOfLeadingZeros(sevens | 1)));
+  }
+
+  /// Writes a value as [ByteWriter#signed] does, with no branch on a length of up to eight bytes,
+  /// and returns where it ends. It may overwrite [#MOST_BYTES].
+  public static int putSigned(byte[] bytes, int at, long value) {
+    long coded = zigzag(value);
+    if (coded >>> 56 == 0) {
+      LittleEndian.putLong(bytes, at, wordOf(coded));
+    } else {
+      LittleEndian.putLong(bytes, at, wordOf(coded << 8 >>> 8) | TOPS);
+      bytes[at + 8] = (byte) (coded >>> 56);
+      bytes[at + 9] = 1;
+    }
+    return at + lengthOf(coded);
   }
 
   public static long zigzag(long value) {

@@ -356,15 +356,14 @@ public final class Tracker {
   /// A receiver with no fix sends zeros, for both coordinates or only one, or says that it has
   /// none.
   public static boolean isUnusable(Device device, Fix fix) {
-    boolean strict = device.operator().strict;
     if (fix.accuracyDm > Limits.UNUSABLE_ACCURACY_DM
-        && (!strict || fix.accuracyDm == Position.NO_FIX_DM)) {
+        && (!device.operator().strict || fix.accuracyDm == Position.NO_FIX_DM)) {
       return true;
     }
     if (fix.latE7 != 0 && fix.lonE7 != 0) {
       return false;
     }
-    return fix.latE7 == fix.lonE7 || (!strict && lostCoordinate(device, fix));
+    return fix.latE7 == fix.lonE7 || (!device.operator().strict && lostCoordinate(device, fix));
   }
 
   private static boolean lostCoordinate(Device device, Fix fix) {

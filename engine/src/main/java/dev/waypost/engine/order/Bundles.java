@@ -50,7 +50,12 @@ final class Bundles {
   }
 
   static boolean areHeld(Ledger ledger) {
-    return ledger.held.all().stream().anyMatch(run -> run.within != null);
+    for (Run run : ledger.held.all()) {
+      if (run.within != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// A shuffled backlog is left in pieces, since only they show when it is whole.

@@ -13,7 +13,7 @@ import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.sequence.Recent;
 import dev.waypost.engine.sequence.Rhythm;
 import dev.waypost.engine.sequence.Run;
-import dev.waypost.engine.sequence.SpareFixes;
+import dev.waypost.engine.sequence.SpareSheets;
 import dev.waypost.engine.state.Device;
 import dev.waypost.engine.state.Habits;
 import dev.waypost.engine.state.World;
@@ -36,7 +36,7 @@ final class Front {
   private final Timeline timeline;
   private final LateVisits lateVisits;
   private final SmallGaps smallGaps;
-  private final SpareFixes spare = new SpareFixes();
+  private final SpareSheets spare = new SpareSheets();
 
   Front(World world, Timeline timeline, LateVisits lateVisits) {
     this.lateVisits = lateVisits;
@@ -74,7 +74,6 @@ final class Front {
           }
           world.meter.chargeHeld(device);
           lateVisits.logWhatWasLeft(device);
-          spare.give(fix);
         },
         world.spill,
         spare);

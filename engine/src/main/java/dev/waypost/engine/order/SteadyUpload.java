@@ -75,7 +75,7 @@ final class SteadyUpload {
       return false;
     }
     if (growing.rows != null) {
-      hold(device, device.ledger(), growing, fix); // Asking for it has it counted again.
+      hold(device, own, growing, fix);
     } else if (!front.takeNext(device, own, fix)) {
       return false;
     }
@@ -98,6 +98,7 @@ final class SteadyUpload {
   }
 
   private void hold(Device device, Ledger own, Run growing, Fix fix) {
+    device.noteExtrasChanged();
     InStep.lengthen(world, device, own, growing, fix);
     own.awaitedSeq = own.awaitedSeq == seq ? growing.firstSeq : own.awaitedSeq;
     own.waiting++;

@@ -60,6 +60,9 @@ public final class Arrivals {
     int device;
     int stage;
 
+    /// How many of the next rows are its device's too. They follow it in the second pass.
+    int followers;
+
     /// The number of its step among those announced to the zone index.
     int step;
   }
@@ -103,8 +106,12 @@ public final class Arrivals {
     setTerms(world.version, backlogOffset);
     readAhead.sum += world.operators.touchFor(batch.size());
     int stride = world.meter.rowsAtOnce();
-    for (int first = 0; first < batch.size(); first += stride) {
-      int count = find(batch, first, Math.min(stride, batch.size() - first));
+    for (int first = 0, readUpTo = 0; first < batch.size(); first += stride) {
+      int count = Math.min(stride, batch.size() - first);
+      if (first + count > readUpTo && isUpload(batch, first)) {
+        readUpTo = readAhead.uploads(batch, Math.max(first, readUpTo));
+      }
+      find(batch, first, count);
       if (world.meter.isAnyQueueing()) {
         count = queueSome(batch, count, backlogOffset);
       }
@@ -116,6 +123,11 @@ public final class Arrivals {
       untaken.clear();
     }
     world.count(Counter.POSITIONS, batch.size());
+  }
+
+  /// Whether a few rows from this one on seem to be of one device.
+  private static boolean isUpload(PositionBatch batch, int row) {
+    return row + 2 < batch.size() && batch.tableHash(row) == batch.tableHash(row + 2);
   }
 
   /// Takes the rows of the first job in an operator's queue while its credit lasts, and returns how
@@ -237,8 +249,25 @@ public final class Arrivals {
       readAhead.operators(devices, from, -1L >>> -Math.min(Frame.LANES, count - from));
     }
     for (int k = 0; k < count; k++) {
-      begin(batch, order[k], null);
+      int i = order[k];
+      begin(batch, i, null);
+      if (passageNumbers[i] >= 0) {
+        Passage passage = passages[passageNumbers[i]];
+        passage.followers = followers(i, count);
+        k += passage.followers;
+      }
     }
+  }
+
+  /// How many rows come straight after that at a place in the group, and have its device.
+  private int followers(int i, int count) {
+    int last = i;
+    while (last + 1 < count
+        && devices[last + 1] == devices[i]
+        && rows[last + 1] == rows[last] + 1) {
+      last++;
+    }
+    return last - i;
   }
 
   private void beginInLanes(Kernel kernel, PositionBatch batch, int count) {
@@ -262,8 +291,7 @@ public final class Arrivals {
       passages[unfinished] = new Passage();
     }
     Passage passage = passages[unfinished];
-    passage.fix.read(batch, rows[i], world.wallMillis);
-    passage.backlog = batch.offset(rows[i]) >= terms.backlogOffset();
+    read(batch, rows[i], passage);
     int stage = DONE;
     try {
       stage = begin(device.moveTo(devices[i]), passage, foresight);
@@ -278,10 +306,16 @@ public final class Arrivals {
       passage.row = rows[i];
       passage.device = devices[i];
       passage.stage = stage;
+      passage.followers = 0;
       passage.fix.previousMillis = previousMillis(batch, rows[i]);
       passageNumbers[i] = unfinished++;
       readAhead.device(device);
     }
+  }
+
+  private void read(PositionBatch batch, int row, Passage passage) {
+    passage.fix.read(batch, row, world.wallMillis);
+    passage.backlog = batch.offset(row) >= terms.backlogOffset();
   }
 
   /// The time of the row before, if that is of the same device.
@@ -337,28 +371,46 @@ public final class Arrivals {
     for (int k = 0; k < unfinished; k++) {
       Passage passage = passages[order[k]];
       device.moveTo(passage.device).set(Device.UNFINISHED, false);
-      if (passage.stage == READ && LateVisits.isInterrupted(device)) {
-        untaken.add(passage.row);
-        untaken.add(passage.device);
-        continue;
-      }
+      boolean returns = k + 1 < unfinished && passages[order[k + 1]].device == passage.device;
       world.probe.expect(passage.step);
-      try {
-        long standing = watching ? pipeline.vigil.standing(device) : 0;
-        if (!finish(device, passage) && !Waits.mayAwaitAmidUpload(device)) {
-          chargeAmidUpload(k + 1 < unfinished && passages[order[k + 1]].device == passage.device);
-          continue;
-        }
-        pipeline.mender.afterPosition(device);
-        if (watching) {
-          pipeline.vigil.hear(device, batch, passage.row, standing);
-        }
-        pipeline.waits.afterPosition(device);
-      } catch (RuntimeException e) {
-        pipeline.onFault(device, e, batch.timeMillis(passage.row));
+      finish(batch, passage, returns || passage.followers > 0);
+      while (passage.followers > 0) {
+        moveToFollower(batch, passage);
+        finish(batch, passage, returns || passage.followers > 0);
       }
-      world.meter.charge(device, 0);
     }
+  }
+
+  private void moveToFollower(PositionBatch batch, Passage passage) {
+    passage.followers--;
+    passage.stage = READ;
+    passage.fix.previousMillis = batch.timeMillis(passage.row);
+    read(batch, ++passage.row, passage);
+    world.probe.expect(ZoneProbe.NO_STEP);
+  }
+
+  /// @param goesOn whether the next row that the second pass takes is of the same device
+  private void finish(PositionBatch batch, Passage passage, boolean goesOn) {
+    if (passage.stage == READ && LateVisits.isInterrupted(device)) {
+      untaken.add(passage.row);
+      untaken.add(passage.device);
+      return;
+    }
+    try {
+      long standing = watching ? pipeline.vigil.standing(device) : 0;
+      if (!finish(device, passage) && !Waits.mayAwaitAmidUpload(device)) {
+        chargeAmidUpload(goesOn);
+        return;
+      }
+      pipeline.mender.afterPosition(device);
+      if (watching) {
+        pipeline.vigil.hear(device, batch, passage.row, standing);
+      }
+      pipeline.waits.afterPosition(device);
+    } catch (RuntimeException e) {
+      pipeline.onFault(device, e, batch.timeMillis(passage.row));
+    }
+    world.meter.charge(device, 0);
   }
 
   /// What the device holds is counted only after the last of its rows.

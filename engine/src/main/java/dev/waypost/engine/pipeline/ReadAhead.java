@@ -10,6 +10,7 @@ import dev.waypost.engine.state.Timers;
 import dev.waypost.engine.state.World;
 import dev.waypost.geo.grid.Clearance;
 import dev.waypost.geo.search.ZoneProbe;
+import dev.waypost.model.PositionBatch;
 
 /// Brings into the processor's cache what a group of devices is about to need. It changes nothing.
 ///
@@ -21,7 +22,11 @@ final class ReadAhead {
   static final int GROUP = DeviceTable.GROUP;
   static final int MOST_TIMERS = 128;
 
+  /// What so many devices have fits in a core's cache beside their rows.
+  private static final int MOST_UPLOADS = 48;
+
   private final World world;
+  private final DeviceTable table;
   private final Judge judge;
   private final Device other;
   private final int[] due = new int[MOST_TIMERS];
@@ -31,6 +36,7 @@ final class ReadAhead {
   private final int[] revisions = new int[GROUP];
   private final Fix suspect = new Fix();
   private final int[] staying = new int[GROUP];
+  private final long[] uploadHashes = new long[MOST_UPLOADS];
   private int leftCount;
   private int stayingCount;
   private int steps;
@@ -40,8 +46,31 @@ final class ReadAhead {
 
   ReadAhead(Pipeline pipeline) {
     world = pipeline.world;
+    table = pipeline.table;
     judge = pipeline.judge;
     other = new Device(world);
+  }
+
+  /// Reads all that the devices of the next uploads have, from a row on, and returns the row after
+  /// them. A group has too few for their waits to overlap.
+  int uploads(PositionBatch batch, int first) {
+    int count = 0;
+    int row = first;
+    for (; row < batch.size(); row++) {
+      if (count == 0 || batch.tableHash(row) != uploadHashes[count - 1]) {
+        if (count == MOST_UPLOADS) {
+          break;
+        }
+        uploadHashes[count++] = batch.tableHash(row);
+      }
+    }
+    int known = table.touchKnown(uploadHashes, count, left);
+    leftCount = known;
+    devices();
+    sum += world.rows.notes.touch(flagged, select(left, known, Device.WATCHED));
+    sum += world.rows.extras.touchHeld(flagged, select(left, known, Device.GAPS));
+    sum += world.rows.episodes.touch(left, known);
+    return row;
   }
 
   /// Reads the operators of the devices from `from` on that have a bit in `lanes`.
@@ -199,6 +228,7 @@ final class ReadAhead {
               + world.rows.suspects.count(flagged[i])
               + world.rows.tentatives.first(flagged[i]);
     }
+    read += world.rows.extras.touchHeld(flagged, holding);
     sum += read + world.rows.episodes.touch(flagged, holding);
     return count;
   }

@@ -1,13 +1,13 @@
 package dev.waypost.engine.sequence;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.waypost.engine.storage.Sealed;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.storage.StateReader;
 import dev.waypost.engine.storage.StateWriter;
 import dev.waypost.model.ByteReader;
-import dev.waypost.model.ByteWriter;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -29,69 +29,11 @@ public final class Backlog {
         Comparator.comparing(Block::lowest).thenComparingLong(Block::serial);
   }
 
-  private final PriorityQueue<Block> blocks = new PriorityQueue<>(1, Block.ORDER);
+  /// Null until it has one, as most never do.
+  private @Nullable PriorityQueue<Block> blocks;
+
   private @Nullable Tail tail;
   private int size;
-
-  /// The block being filled. A lone position, which is the usual case, is not encoded.
-  private static final class Tail {
-    final Fix first;
-    Fix last;
-    long lowestEpoch;
-    long lowestSeq;
-    long lowestMillis;
-    long lowestSerial;
-
-    @Nullable ByteWriter rest;
-    int size = 1;
-
-    Tail(Fix fix) {
-      first = fix.copy();
-      last = first;
-      setLowest(fix);
-    }
-
-    private void setLowest(Fix fix) {
-      lowestEpoch = fix.epoch;
-      lowestSeq = fix.seq;
-      lowestMillis = fix.timeMillis;
-      lowestSerial = fix.serial;
-    }
-
-    long heapBytes() {
-      return 64L + Fix.HEAP_BYTES + (rest == null ? 0 : Fix.HEAP_BYTES + 40 + rest.array().length);
-    }
-
-    Block seal(Spill spill) {
-      return new Block(
-          new Mark(lowestEpoch, lowestSeq, lowestMillis), lowestSerial, spill.seal(encode()));
-    }
-
-    void add(Fix fix) {
-      if (rest == null) {
-        rest = new ByteWriter(384);
-        last = first.copy();
-      }
-      fix.writeAfter(last, rest);
-      last.set(fix);
-      if (Mark.compare(fix.epoch, fix.seq, lowestEpoch, lowestSeq) < 0) {
-        setLowest(fix);
-      }
-      size++;
-    }
-
-    byte[] encode() {
-      ByteWriter out = new ByteWriter(rest == null ? 48 : 48 + rest.size());
-      first.writeTo(out);
-      return (rest == null ? out : out.raw(rest.array(), 0, rest.size())).toByteArray();
-    }
-
-    List<Fix> decode(SpareFixes spare) {
-      return rest == null
-          ? Arrays.asList(first)
-          : decodeAfter(first, new ByteReader(rest.array(), 0, rest.size()), spare);
-    }
-  }
 
   public int size() {
     return size;
@@ -99,10 +41,25 @@ public final class Backlog {
 
   /// One of its earlier positions, if it has any.
   public @Nullable Fix sample() {
-    Block block = blocks.peek();
+    Block block = lowestBlock();
     return block != null
         ? Fix.readFrom(new ByteReader(block.bytes.open()))
-        : tail == null ? null : tail.first;
+        : tail == null ? null : tail.first();
+  }
+
+  private @Nullable Block lowestBlock() {
+    return blocks == null ? null : blocks.peek();
+  }
+
+  private Collection<Block> blocks() {
+    return blocks == null ? List.of() : blocks;
+  }
+
+  private void add(Block block) {
+    if (blocks == null) {
+      blocks = new PriorityQueue<>(2, Block.ORDER);
+    }
+    blocks.add(block);
   }
 
   /// Whether it is known to hold a position with the `seq`, time and place of another. Only the
@@ -110,26 +67,30 @@ public final class Backlog {
   public boolean hasCopyOf(Fix fix) {
     Block nearest = null;
     Block next = null;
-    for (Block block : blocks) {
+    for (Block block : blocks()) {
       if (block.lowest.seq() <= fix.seq && (next == null || Block.ORDER.compare(block, next) > 0)) {
         boolean isNearer = nearest == null || Block.ORDER.compare(block, nearest) > 0;
         next = isNearer ? nearest : block;
         nearest = isNearer ? block : nearest;
       }
     }
-    var spare = new SpareFixes();
     long hash = Recent.hash(fix);
     return Stream.concat(
             Stream.of(nearest, next)
                 .filter(Objects::nonNull)
-                .map(block -> decode(block.bytes.open(), spare)),
-            Stream.ofNullable(tail).map(open -> open.decode(spare)))
-        .anyMatch(fixes -> fixes.stream().anyMatch(held -> Recent.hash(held) == hash));
+                .map(block -> new Sheet().read(block.bytes.open())),
+            Stream.ofNullable(tail).map(open -> open.decode(new Sheet())))
+        .anyMatch(sheet -> sheet.fixes().stream().anyMatch(held -> Recent.hash(held) == hash));
+  }
+
+  /// Reads what lies so many references away, on the way to its next position. See `ReadAhead`.
+  long touch(int depth) {
+    return depth == 0 || tail == null ? size : tail.touch(depth - 1);
   }
 
   /// An estimate.
   public long heapBytes() {
-    return 80 + (tail == null ? 0 : tail.heapBytes()) + 200L * blocks.size();
+    return 24 + (tail == null ? 0 : tail.heapBytes()) + (blocks == null ? 0 : 200L * blocks.size());
   }
 
   /// `turn` is its number in the order of arrival.
@@ -156,10 +117,10 @@ public final class Backlog {
   }
 
   private void addAll(Backlog other, Spill spill) {
-    blocks.addAll(other.blocks);
+    other.blocks().forEach(this::add);
     size += other.size;
     if (other.tail != null) {
-      other.tail.decode(new SpareFixes()).forEach(fix -> append(fix, spill));
+      other.tail.decode(new Sheet()).fixes().forEach(fix -> append(fix, spill));
     }
   }
 
@@ -169,8 +130,8 @@ public final class Backlog {
       return;
     }
     tail.add(fix);
-    if (tail.size == BLOCK_POSITIONS) {
-      blocks.add(tail.seal(spill));
+    if (tail.size() == BLOCK_POSITIONS) {
+      add(new Block(tail.lowest(), tail.lowestSerial(), spill.seal(tail.encode())));
       tail = null;
     }
   }
@@ -178,52 +139,39 @@ public final class Backlog {
   /// Takes out positions in sequence, and copies in their order of arrival, until `enough` says so.
   /// If `action` throws, the positions after its own stay.
   public void release(BooleanSupplier enough, Consumer<Fix> action, Spill spill) {
-    release(enough, action, spill, new SpareFixes());
+    release(enough, action, spill, SpareSheets.NONE);
   }
 
-  /// The same, for an action that gives each position to `spare` when it is done with it.
-  public void release(BooleanSupplier enough, Consumer<Fix> action, Spill spill, SpareFixes spare) {
-    Merge open = new Merge();
+  /// The same, for an action that keeps no position.
+  public void release(
+      BooleanSupplier enough, Consumer<Fix> action, Spill spill, SpareSheets spare) {
+    Merge open = new Merge(spare);
     if (tail != null) {
-      open.add(tail.decode(spare));
+      open.add(tail.decode(spare.take()));
       tail = null;
     }
     try {
       while (size > 0 && !enough.getAsBoolean()) {
         Fix next = open.peek();
-        Block block = blocks.peek();
+        Block block = lowestBlock();
         if (block != null && (next == null || next.compareTo(block.lowest) >= 0)) {
-          open.add(decode(blocks.remove().bytes.open(), spare));
+          open.add(spare.take().read(requireNonNull(blocks).remove().bytes.open()));
         } else {
           size--;
-          action.accept(open.remove());
+          open.remove(action);
         }
       }
     } finally {
       while (open.peek() != null) {
-        append(open.remove(), spill);
+        open.remove(fix -> append(fix, spill));
       }
     }
-  }
-
-  private static List<Fix> decode(byte[] block, SpareFixes spare) {
-    ByteReader in = new ByteReader(block);
-    return decodeAfter(Fix.readFrom(in), in, spare);
-  }
-
-  private static List<Fix> decodeAfter(Fix first, ByteReader in, SpareFixes spare) {
-    List<Fix> fixes = new ArrayList<>(in.hasMore() ? BLOCK_POSITIONS : 1);
-    fixes.add(first);
-    while (in.hasMore()) {
-      fixes.add(Fix.readAfter(fixes.getLast(), in, spare.take()));
-    }
-    return fixes;
   }
 
   public void writeTo(StateWriter out) {
     out.bytes.varint(size);
     out.each(
-        blocks.stream().sorted(Block.ORDER).toList(),
+        blocks().stream().sorted(Block.ORDER).toList(),
         block -> {
           block.lowest.writeTo(out.bytes);
           out.bytes.varint(block.serial);
@@ -238,11 +186,11 @@ public final class Backlog {
     backlog.size = bytes.count();
     in.each(
         () ->
-            backlog.blocks.add(
+            backlog.add(
                 new Block(
                     Mark.readFrom(bytes), bytes.varint(), in.spill().seal(in.blocks().next()))));
     if (bytes.bool()) {
-      decode(bytes.blob(), new SpareFixes()).forEach(fix -> backlog.append(fix, in.spill()));
+      new Sheet().read(bytes.blob()).fixes().forEach(fix -> backlog.append(fix, in.spill()));
     }
     return backlog;
   }

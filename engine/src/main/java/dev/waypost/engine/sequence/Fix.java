@@ -4,11 +4,13 @@ import static dev.waypost.model.Halves.high;
 import static dev.waypost.model.Halves.low;
 import static dev.waypost.model.Halves.pair;
 import static dev.waypost.model.Position.ABSENT;
+import static dev.waypost.model.Varints.putSigned;
 
 import dev.waypost.model.ByteReader;
 import dev.waypost.model.ByteWriter;
 import dev.waypost.model.GuessedSpeed;
 import dev.waypost.model.PositionBatch;
+import dev.waypost.model.Varints;
 
 /// One position on its way through the engine. Instances are reused, so whoever keeps one keeps a
 /// [#copy].
@@ -20,6 +22,9 @@ public final class Fix {
 
   /// What one takes of the heap.
   public static final int HEAP_BYTES = 112;
+
+  /// The room that [#putAfter] needs: for its flags, and 13 numbers.
+  static final int MOST_BYTES = 1 + 13 * Varints.MOST_BYTES;
 
   /// The sender's epoch or [dev.waypost.model.Position#ABSENT], until the order stage sets ours.
   public long epoch;
@@ -195,8 +200,23 @@ public final class Fix {
     return readAfter(ZERO, in);
   }
 
-  /// Writes the differences from `base`: about 15 bytes after a neighbour.
+  static void readFrom(ByteReader in, Fix into) {
+    readAfter(ZERO, in, into);
+  }
+
+  /// Writes the differences from `base`: about 12 bytes after a neighbour.
   public void writeAfter(Fix base, ByteWriter out) {
+    out.reserve(MOST_BYTES);
+    out.extendTo(putAfter(base, out.array(), out.size()));
+  }
+
+  /// As [#writeTo], into room for [#MOST_BYTES]. Returns where it ends.
+  int put(byte[] bytes, int at) {
+    return putAfter(ZERO, bytes, at);
+  }
+
+  /// The same for [#writeAfter].
+  int putAfter(Fix base, byte[] bytes, int from) {
     long driftMillis = (wallMillis - base.wallMillis) - (arrivedAt - base.arrivedAt);
     boolean hasRare =
         epoch != base.epoch
@@ -204,24 +224,22 @@ public final class Fix {
             || undatedVersion != base.undatedVersion
             || unobservedDs != base.unobservedDs
             || serial != base.serial + 1;
-    out.u8(flags() | (hasRare ? 8 : 0) | (unobservedRest != 0 ? 64 : 0))
-        .signed(seq - base.seq)
-        .signed(timeMillis - base.timeMillis)
-        .signed(latE7 - base.latE7)
-        .signed(lonE7 - base.lonE7)
-        .signed(accuracyDm - base.accuracyDm)
-        .signed(speedDmps - base.speedDmps)
-        .signed(arrivedAt - base.arrivedAt);
+    bytes[from] = (byte) (flags() | (hasRare ? 8 : 0) | (unobservedRest != 0 ? 64 : 0));
+    int at = putSigned(bytes, from + 1, seq - base.seq);
+    at = putSigned(bytes, at, timeMillis - base.timeMillis);
+    at = putSigned(bytes, at, latE7 - base.latE7);
+    at = putSigned(bytes, at, lonE7 - base.lonE7);
+    at = putSigned(bytes, at, accuracyDm - base.accuracyDm);
+    at = putSigned(bytes, at, speedDmps - base.speedDmps);
+    at = putSigned(bytes, at, arrivedAt - base.arrivedAt);
     if (hasRare) {
-      out.signed(epoch - base.epoch)
-          .signed(undatedVersion - base.undatedVersion)
-          .signed((long) unobservedDs - base.unobservedDs)
-          .signed(serial - base.serial - 1)
-          .signed(driftMillis);
+      at = putSigned(bytes, at, epoch - base.epoch);
+      at = putSigned(bytes, at, undatedVersion - base.undatedVersion);
+      at = putSigned(bytes, at, (long) unobservedDs - base.unobservedDs);
+      at = putSigned(bytes, at, serial - base.serial - 1);
+      at = putSigned(bytes, at, driftMillis);
     }
-    if (unobservedRest != 0) {
-      out.signed(unobservedRest);
-    }
+    return unobservedRest == 0 ? at : putSigned(bytes, at, unobservedRest);
   }
 
   public static Fix readAfter(Fix base, ByteReader in) {

@@ -2,43 +2,30 @@ package dev.waypost.engine.sequence;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/// Hands out the positions of several lists in sequence, and copies in their order of arrival.
+/// Hands out the positions of several [Sheet]s in sequence, and copies in their order of arrival.
 ///
-/// A backlog comes in long stretches that rise or fall. Sorting a list of those takes one
-/// comparison a position, and so does staying with one list for as long as it is the lowest.
+/// A backlog comes in long stretches that rise or fall. Staying with one sheet for as long as it is
+/// the lowest takes one comparison a position.
 final class Merge {
-  private static final class Run implements Comparable<Run> {
-    final List<Fix> fixes;
-    int at;
+  private final PriorityQueue<Sheet> others = new PriorityQueue<>(2);
+  private final SpareSheets spare;
+  private @Nullable Sheet lowest;
 
-    Run(List<Fix> fixes) {
-      this.fixes = fixes;
-    }
-
-    Fix head() {
-      return fixes.get(at);
-    }
-
-    @Override
-    public int compareTo(Run other) {
-      return inSequence(head(), other.head());
-    }
+  Merge(SpareSheets spare) {
+    this.spare = spare;
   }
 
-  private final PriorityQueue<Run> others = new PriorityQueue<>(2);
-  private @Nullable Run lowest;
-
-  /// Takes over a list that is not empty.
-  void add(List<Fix> fixes) {
-    fixes.sort(Merge::inSequence);
+  /// Takes over a sheet.
+  void add(Sheet sheet) {
+    sheet.sort();
     if (lowest != null) {
       others.add(lowest);
     }
-    others.add(new Run(fixes));
+    others.add(sheet);
     lowest = others.remove();
   }
 
@@ -46,20 +33,20 @@ final class Merge {
     return lowest == null ? null : lowest.head();
   }
 
-  Fix remove() {
-    Run run = requireNonNull(lowest);
-    Fix fix = run.fixes.get(run.at++);
-    if (run.at == run.fixes.size()) {
+  /// Takes out the lowest position, and then passes it on.
+  void remove(Consumer<Fix> action) {
+    Sheet sheet = requireNonNull(lowest);
+    Fix fix = sheet.head();
+    boolean hasMore = sheet.advance();
+    if (!hasMore) {
       lowest = others.poll();
-    } else if (!others.isEmpty() && others.element().compareTo(run) < 0) {
-      others.add(run);
+    } else if (!others.isEmpty() && others.element().compareTo(sheet) < 0) {
+      others.add(sheet);
       lowest = others.remove();
     }
-    return fix;
-  }
-
-  private static int inSequence(Fix a, Fix b) {
-    int order = Mark.compare(a.epoch, a.seq, b.epoch, b.seq);
-    return order != 0 ? order : Long.compare(a.serial, b.serial);
+    action.accept(fix);
+    if (!hasMore) {
+      spare.give(sheet);
+    }
   }
 }

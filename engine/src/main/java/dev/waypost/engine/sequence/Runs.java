@@ -75,6 +75,17 @@ public final class Runs {
     return 100 + heapBytes + (many == null ? 0 : 200 + 2L * TREE_ENTRY_BYTES * count());
   }
 
+  /// Reads what lies so many references beyond the runs, if they are few. See `ReadAhead`.
+  public long touch(int depth) {
+    long read = 0;
+    for (int i = 0; i < few.size(); i++) {
+      Run run = few.get(i);
+      Backlog rows = run.rows;
+      read += depth == 0 || rows == null ? run.touch() : run.gap.sides() + rows.touch(depth - 1);
+    }
+    return read;
+  }
+
   /// A run must not be changed while it is here, but for its `gap` and `floor`.
   public void add(Run run) {
     if (many == null && few.size() == FEW) {

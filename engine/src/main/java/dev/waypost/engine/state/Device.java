@@ -471,6 +471,11 @@ public final class Device extends DeviceRow {
     return extras;
   }
 
+  /// Has extras that the caller has in hand counted again, as asking for them would.
+  public void noteExtrasChanged() {
+    rows.extras.noteOpened(index);
+  }
+
   /// Its extras, if it has any, as an object. A long past may still be stowed.
   @Nullable Extras wholeExtras() {
     Extras extras = rows.extras.object(index);
@@ -609,8 +614,9 @@ public final class Device extends DeviceRow {
 
   /// Whether a visit in any of its backlogs waits for it to leave a margin.
   public boolean hasOpenEnds() {
-    for (Outage outage : activeOutages()) {
-      if (!outage.openEnds.isEmpty()) {
+    List<Outage> active = activeOutages();
+    for (int i = 0; i < active.size(); i++) {
+      if (!active.get(i).openEnds.isEmpty()) {
         return true;
       }
     }

@@ -360,6 +360,23 @@ public final class DeviceTable {
     }
   }
 
+  /// Fills `devices` with the known ones that most likely have some keys, reads their rows, and
+  /// returns how many there are. See `ReadAhead`.
+  public int touchKnown(long[] tableHashes, int count, int[] devices) {
+    touch(tableHashes, count);
+    int known = 0;
+    for (int i = 0; i < count; i++) {
+      devices[known] = guess(slots, tableHashes[i]);
+      known += devices[known] == NONE ? 0 : 1;
+    }
+    long read = 0;
+    for (int i = 0; i < known; i++) {
+      read += rows.touchRow(devices[i]) + rows.touchLongKey(devices[i]);
+    }
+    readSum += read;
+    return known;
+  }
+
   /// Gives the next row to a key that is not there, and returns its number.
   public int add(long tableHash) {
     reserve(size + 1);

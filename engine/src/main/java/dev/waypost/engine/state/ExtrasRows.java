@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// ```
 public final class ExtrasRows {
   private static final int DEPTH = 5;
+  private static final int HELD_DEPTH = 4;
 
   private final Slabs packed = new Slabs();
   private final ByteReader reader = new ByteReader();
@@ -158,6 +159,18 @@ public final class ExtrasRows {
       for (int i = 0; i < count; i++) {
         Extras more = objects[devices[i]];
         read += more == null ? 0 : onlyOutages ? more.touchOutages(depth) : more.touch(depth);
+      }
+    }
+    return read;
+  }
+
+  /// The same for the positions that they hold, after [#touch].
+  public long touchHeld(int[] devices, int count) {
+    long read = 0;
+    for (int depth = 0; depth < HELD_DEPTH; depth++) {
+      for (int i = 0; i < count; i++) {
+        Extras more = objects[devices[i]];
+        read += more == null || more.ledger == null ? 0 : more.ledger.held.touch(depth);
       }
     }
     return read;
