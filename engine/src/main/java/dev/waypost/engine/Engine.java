@@ -320,6 +320,11 @@ public final class Engine implements CurrentEngine {
   }
 
   @Override
+  public boolean lacksRoom() {
+    return world.lacksRoom;
+  }
+
+  @Override
   public Outcome takeOutcome() {
     Outcome outcome = outcome();
     world.amendments.clear();

@@ -62,6 +62,12 @@ public interface ShardEngine {
   /// none is behind, or one can go on now.
   long debt();
 
+  /// Whether the last tick left a backlog waiting only for room in a [Tick.Portion]. It may miss
+  /// one, and is for pacing alone.
+  default boolean lacksRoom() {
+    return false;
+  }
+
   /// What it has made of the ticks since the last call, besides their alerts.
   Outcome takeOutcome();
 

@@ -262,6 +262,7 @@ public enum Provision {
   A_FAULT_NEEDS_A_CONTRADICTION(Rules.V7),
 
   /// A device that goes on past its gaps while we are behind holds its positions in a few runs.
+  /// Those that a tick has room for cost their operator no work, and hold up no timer.
   HELD_POSITIONS_ARE_BOUNDED(Rules.V7),
 
   /// Every visit that a late backlog leaves open is ended once its device has left the zone, and

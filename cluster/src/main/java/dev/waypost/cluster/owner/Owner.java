@@ -347,6 +347,7 @@ public final class Owner implements Ownership {
         new Scheduler.Conditions(
             !orders.isEmpty() || refusalEnded || version > catalogVersion || untilPaying == 0,
             progress.dueMillis(),
+            progress.lacksRoom(),
             progress.nanosPerByte(),
             machine.crowding(),
             owners.coresEach(),

@@ -108,7 +108,15 @@ final class Pacer {
     long untilTurn = nanosUntilTurn(nowNanos);
     long liveWanted = untilTurn > 0 ? full : 1;
     long backlogWanted = !backlogFits ? Long.MAX_VALUE : untilTurn > 0 ? portion : 1;
-    if (readyLive >= liveWanted || readyBacklog >= backlogWanted || (wanted && untilTurn == 0)) {
+    // Held positions that are due fill an entry as rows do, so they need no turn either.
+    boolean heldFills =
+        now.heldWaits()
+            && backlogFits
+            && !(judgingHeld || now.yields() || now.liveWaits() || now.othersFillCores());
+    if (readyLive >= liveWanted
+        || readyBacklog >= backlogWanted
+        || heldFills
+        || (wanted && untilTurn == 0)) {
       int held = (int) (PORTION_HELD_POSITIONS * now.cores());
       // Even with no room it rides along, since on a slow disk any trickle fills every place.
       long least = Math.max(0, portion / 2 - backlogBytes);

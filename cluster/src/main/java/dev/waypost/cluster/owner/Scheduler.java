@@ -24,6 +24,7 @@ public final class Scheduler {
   ///
   /// @param otherWork whether a command or a catalog version wants an entry
   /// @param dueMillis how much more time may count before the engine needs an entry
+  /// @param heldWaits whether held positions are due, for which the last entry had no room
   /// @param nanosPerByte the recent cost of applying rows
   /// @param crowding how many times less that would be, if other threads left it the processor
   /// @param cores this owner's share of the node's, up to 1
@@ -34,6 +35,7 @@ public final class Scheduler {
   public record Conditions(
       boolean otherWork,
       long dueMillis,
+      boolean heldWaits,
       double nanosPerByte,
       double crowding,
       double cores,
@@ -115,7 +117,8 @@ public final class Scheduler {
         pause = next;
         long millis = WaitClock.LOOK_INTERVAL.toMillis();
         boolean hasTurn = pacer.nanosUntilTurn(nowNanos) == 0;
-        awaitsLanding = hasTurn || next.backlogBytes() == Long.MAX_VALUE || pacer.isLoaded();
+        awaitsLanding =
+            hasTurn || now.heldWaits() || next.backlogBytes() == Long.MAX_VALUE || pacer.isLoaded();
         millis = hasTurn && untilDueMillis > 0 ? Math.min(millis, untilDueMillis) : millis;
         yield new Sleep(Math.min(next.nanos(), TimeUnit.MILLISECONDS.toNanos(millis)));
       }

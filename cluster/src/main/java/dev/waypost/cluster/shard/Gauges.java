@@ -55,6 +55,7 @@ final class Gauges {
             engine.digest(),
             engine.millisUntilDue(),
             engine.debt(),
+            engine.lacksRoom(),
             nanosPerByte,
             workNanos,
             checkpointBytes);

@@ -45,6 +45,7 @@ public final class ShardMachine implements Machine {
   ///
   /// @param dueMillis how much more time may pass before the engine needs an entry
   /// @param debt see [ShardEngine#debt]
+  /// @param lacksRoom see [ShardEngine#lacksRoom]
   /// @param nanosPerByte the recent cost of applying rows
   /// @param workNanos all the time that this replica has spent applying entries
   public record Progress(
@@ -52,10 +53,11 @@ public final class ShardMachine implements Machine {
       long digest,
       long dueMillis,
       long debt,
+      boolean lacksRoom,
       double nanosPerByte,
       long workNanos,
       long checkpointBytes) {
-    static final Progress NONE = new Progress(-1, 0, 0, 0, 100, 0, 0);
+    static final Progress NONE = new Progress(-1, 0, 0, 0, false, 100, 0, 0);
   }
 
   /// The catalog version that the next entry has needed since then.

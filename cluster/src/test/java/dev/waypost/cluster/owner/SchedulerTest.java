@@ -34,6 +34,7 @@ class SchedulerTest {
   private long mostInFlightNanos;
   private long streams;
   private boolean othersFillCores;
+  private boolean heldWaits;
   private double crowding = 1;
   private long commitMillis;
   private int mostInFlight;
@@ -172,6 +173,27 @@ class SchedulerTest {
   }
 
   @Test
+  void andOtherwiseOnePortionFollowsAnotherWithoutAwaitingATurn() {
+    heldWaits = true;
+    commitMillis = 40;
+    run(10_000, false, false);
+
+    assertThat(drafts).hasSize(250).allMatch(draft -> draft.backlog().heldPositions() == 30_000);
+    assertThat(mostInFlight).isOne();
+    assertThat(scheduler.awaitsLanding()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotWhileLivePositionsOrTheStandbyNeedTheTime(boolean standby) {
+    heldWaits = true;
+    commitMillis = 40;
+    run(10_000, standby, !standby);
+
+    assertThat(drafts).hasSizeLessThan(110);
+  }
+
+  @Test
   void anOwnerWhoseStandbyIsBehindWorksAQuarterOfTheTime() {
     offer(false, 1_000);
     run(10_000, true, false);
@@ -291,7 +313,8 @@ class SchedulerTest {
     var conditions =
         new Conditions(
             false,
-            Long.MAX_VALUE,
+            heldWaits ? 0 : Long.MAX_VALUE,
+            heldWaits,
             NANOS_PER_BYTE * crowding,
             crowding,
             1,

@@ -10,10 +10,12 @@ class TakeoverTest {
   private static final long SECOND = 1_000_000_000;
 
   private static Takeover after20Entries(long checkpointBytes) {
-    var takeover = new Takeover(new Speed(), new Progress(0, 0, 0, 0, 1, 0, checkpointBytes), 0);
+    var takeover =
+        new Takeover(new Speed(), new Progress(0, 0, 0, 0, false, 1, 0, checkpointBytes), 0);
     for (int stamp = 1; stamp <= 20; stamp++) {
       takeover.onApplied(
-          new Progress(stamp, 0, 0, 0, 1, stamp * SECOND / 10, checkpointBytes), stamp * SECOND);
+          new Progress(stamp, 0, 0, 0, false, 1, stamp * SECOND / 10, checkpointBytes),
+          stamp * SECOND);
     }
     return takeover;
   }

@@ -66,13 +66,14 @@ final class Front {
         () ->
             (!whole || LateVisits.isInterrupted(device)) && world.meter.isSpent(device.operator()),
         fix -> {
+          boolean hadRoom = world.freeRoom() > 0;
           world.releasable--;
           fix.epoch = run.epoch;
           boolean within = rows.size() + 1 < run.size;
           if (!(within && isNextBeat(device, ledger, run, fix) && passNext(device, ledger, fix))) {
             takeHeld(device, ledger, run, fix, within, inStep && !within);
           }
-          world.meter.chargeHeld(device);
+          world.meter.chargeHeld(device, hadRoom);
           lateVisits.logWhatWasLeft(device);
         },
         world.spill,

@@ -364,8 +364,11 @@ public final class Sequencer {
   /// Does what is due by `now`. At the end of time, no more positions will come.
   public void attend(Device device, long now) {
     endUploads();
-    if (lacksOnlyRoom(device, now)
-        || (LonePositions.has(device) && (deadline(device) > now || loneGap.release(device)))) {
+    if (lacksOnlyRoom(device, now)) {
+      world.lacksRoom = true;
+      return;
+    }
+    if (LonePositions.has(device) && (deadline(device) > now || loneGap.release(device))) {
       return;
     }
     Ledger ledger = Ledgers.open(device);
@@ -484,6 +487,7 @@ public final class Sequencer {
         deadline = Math.max(deadline, ledger.letGoAt);
       }
       if (deadline > dueBy(ledger, now)) {
+        world.lacksRoom |= deadline <= now;
         break;
       }
       deadline = Limits.NEVER;

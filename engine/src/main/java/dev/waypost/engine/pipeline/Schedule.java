@@ -38,7 +38,7 @@ public final class Schedule {
     void noteEdits(long oldVersion);
   }
 
-  /// A step is a device woken, or a held position judged.
+  /// A step is a device woken, or a held position judged beyond [World#freeRoom].
   private static final long TIMER_STEPS_PER_TICK = 10_000;
 
   private static final long TIMER_STEPS_PER_MILLI = 400;
@@ -100,6 +100,8 @@ public final class Schedule {
       pause(tick, elapsed);
     }
     world.releasable = tick.backlog().heldPositions();
+    world.isPaced = world.releasable < Long.MAX_VALUE;
+    world.lacksRoom = false;
     timers.compact(table);
     calendar.noteDates(tick.wallMillis(), end);
     long bounded = Math.min(elapsed, Limits.DAY);
@@ -184,8 +186,10 @@ public final class Schedule {
       world.meter.putOff(device);
       return 0;
     }
+    long room = world.freeRoom();
     wake();
-    return 1 + held - world.counts[Counter.HELD.ordinal()];
+    long judged = held - world.counts[Counter.HELD.ordinal()];
+    return 1 + judged - Math.clamp(judged, 0, room);
   }
 
   private void wake() {

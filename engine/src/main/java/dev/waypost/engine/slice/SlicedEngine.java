@@ -356,6 +356,11 @@ public final class SlicedEngine implements CurrentEngine {
   }
 
   @Override
+  public boolean lacksRoom() {
+    return slices().stream().anyMatch(Engine::lacksRoom);
+  }
+
+  @Override
   public Outcome takeOutcome() {
     slices().forEach(slice -> outcomes.add(slice.takeOutcome()));
     Outcome all = Outcome.merge(outcomes);

@@ -184,7 +184,12 @@ public final class Meter {
 
   /// Charges for one of a run of held positions. A [#charge] must end the run.
   public void chargeHeld(Device device) {
-    spend(device, (long) HELD_WORK + open(device.operator()).price);
+    chargeHeld(device, false);
+  }
+
+  /// The same for one that may have had [World#freeRoom].
+  public void chargeHeld(Device device, boolean hadRoom) {
+    spend(device, (hadRoom ? 0L : HELD_WORK) + open(device.operator()).price);
   }
 
   private void spend(Device device, long work) {

@@ -80,6 +80,12 @@ public final class World {
   /// How many more held positions this tick may judge. See [Tick.Portion].
   public long releasable;
 
+  /// Whether the tick has set any bound on those.
+  public boolean isPaced;
+
+  /// Whether it has put off a backlog for want of that room. It is no part of the state.
+  public boolean lacksRoom;
+
   private Map<String, Delay> delays = Map.of();
   private Delay everyonesDelay = Delay.NONE;
   private boolean delaysByName;
@@ -146,6 +152,12 @@ public final class World {
 
   public boolean has(Provision provision) {
     return real.rules.has(provision);
+  }
+
+  /// How many more held positions the owner has set time aside for. It does so as it does for rows,
+  /// so they count neither as their operator's work nor against the timers of other devices.
+  public long freeRoom() {
+    return isPaced && has(Provision.HELD_POSITIONS_ARE_BOUNDED) ? Math.max(0, releasable) : 0;
   }
 
   /// The last version up to this one whose undated revisions have come into force.

@@ -266,6 +266,7 @@ final class Simulation {
         new Scheduler.Conditions(
             false,
             shard.dueMillis,
+            false,
             shard.node.nanosPerByte,
             1,
             1.0 / shard.node.shards.size(),
