@@ -29,16 +29,18 @@ public final class FakeShards implements ShardAccess {
   private final Cadence cadence = new Cadence();
   private final Map<Long, Long> nextBatch = new HashMap<>();
   private final List<Position> saved = new ArrayList<>();
+  private final List<Runnable> queued = new ArrayList<>();
+  private SlotRange stalled;
   private List<SlotRange> ranges = SlotRange.ALL.split(3);
   volatile List<BinaryAddress> owners = List.of();
   volatile Map<String, List<BinaryAddress>> racks = Map.of();
   volatile long clockCorrectionMillis;
   volatile double faultRate;
   volatile int leastDelayMillis;
-  volatile boolean ownerHeard;
+  public volatile boolean ownerHeard;
   volatile boolean cutOff;
   volatile boolean relays;
-  volatile Predicate<Position> limited = _ -> false;
+  public volatile Predicate<Position> limited = _ -> false;
   volatile Duration limitedFor = Duration.ofSeconds(6);
   volatile CompletableFuture<Void> answering = CompletableFuture.completedFuture(null);
   volatile Function<SlotRange, CompletableFuture<Void>> answeringFor = _ -> answering;
@@ -53,6 +55,17 @@ public final class FakeShards implements ShardAccess {
     random = new Random(seed);
   }
 
+  /// Keeps these slots' batches waiting, unsaved, until [#resume].
+  public synchronized void stall(SlotRange slots) {
+    stalled = slots;
+  }
+
+  public synchronized void resume() {
+    stalled = null;
+    queued.forEach(Runnable::run);
+    queued.clear();
+  }
+
   synchronized void splitOne() {
     List<SlotRange> next = new ArrayList<>(ranges);
     int index = random.nextInt(next.size());
@@ -62,7 +75,7 @@ public final class FakeShards implements ShardAccess {
     }
   }
 
-  synchronized List<Position> saved() {
+  public synchronized List<Position> saved() {
     return List.copyOf(saved);
   }
 
@@ -92,6 +105,11 @@ public final class FakeShards implements ShardAccess {
 
   @Override
   public synchronized CompletableFuture<Message.Saved> append(Message.Append batch) {
+    if (stalled != null && stalled.overlaps(batch.slots())) {
+      var turn = new CompletableFuture<Void>();
+      queued.add(() -> turn.complete(null));
+      return turn.thenCompose(_ -> append(batch));
+    }
     if (down.test(batch)) {
       return CompletableFuture.failedFuture(whileDown);
     }

@@ -9,7 +9,9 @@ import dev.waypost.cluster.control.Level;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.MemoryBudget.Use;
 import dev.waypost.cluster.owner.FlowKey;
+import dev.waypost.model.DeviceKey;
 import dev.waypost.model.Position;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
 import dev.waypost.testing.KnownBug;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -106,6 +109,42 @@ class MqttTest {
     assertThat(nodes.shards.saved().stream().collect(Collectors.groupingBy(Position::device)))
         .hasSize(trackers)
         .allSatisfy((_, track) -> assertIsWhole(track, messages));
+    awaitThat(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateShardHoldsUpOnlyItsOwnRowsAndTheAcknowledgements(boolean thenRefuses) throws Exception {
+    SlotRange late = nodes.shards.ranges().get(1);
+    nodes.shards.ownerHeard = true;
+    nodes.shards.stall(late);
+    List<String> vans = IntStream.range(0, 30).mapToObj(i -> "van-" + i).toList();
+    Map<Boolean, List<String>> areLate =
+        vans.stream()
+            .collect(Collectors.partitioningBy(van -> late.contains(DeviceKey.slot("acme", van))));
+    MqttPublisher gateway = connected(key);
+    int id = 0;
+    for (int seq = 1; seq <= 5; seq++) {
+      for (String van : vans) {
+        gateway.write(gateway.publication(++id, "positions/" + van, fix(seq)));
+      }
+      int prompt = seq * areLate.get(false).size();
+      awaitThat(() -> nodes.shards.saved().size() == prompt);
+    }
+    awaitThat(() -> nodes.reported.stream().anyMatch(each -> each.kind() == Holdup.Kind.LATE));
+    int before = vans.indexOf(areLate.get(true).getFirst());
+    assertThat(gateway.socket.getInputStream().available()).isLessThanOrEqualTo(4 * before);
+
+    var refusals = new AtomicInteger(thenRefuses ? 3 : 0);
+    nodes.shards.limitedFor = Duration.ofMillis(100);
+    nodes.shards.limited = row -> row.seq() == 1 && refusals.getAndDecrement() > 0;
+    nodes.shards.resume();
+
+    assertThat(send(gateway, new byte[0], id).get())
+        .isEqualTo(IntStream.rangeClosed(1, id).boxed().toList());
+    assertThat(nodes.shards.saved().stream().collect(Collectors.groupingBy(Position::device)))
+        .hasSize(vans.size())
+        .allSatisfy((_, track) -> assertIsWhole(track, 5));
     awaitThat(() -> nodes.budget.heldBytes() == 0 && nodes.credit.heldBytes() == 0);
   }
 

@@ -24,12 +24,15 @@ import dev.waypost.server.problem.Problem;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class Ingest implements AutoCloseable {
   private final ShardAccess shards;
   private final Budget budget;
   private final Credit credit;
+  private final AsideRoom asideRoom;
 
   /// A virtual thread would wait its turn behind every export and feed reader.
   private final ScheduledExecutorService pump =
@@ -70,6 +74,7 @@ public final class Ingest implements AutoCloseable {
     this.shards = shards;
     this.credit = credit;
     this.budget = budget;
+    asideRoom = new AsideRoom(budget);
     this.senders =
         Caffeine.newBuilder()
             .executor(Runnable::run) // Waking a pool for the upkeep would cost more than doing it.
@@ -138,6 +143,27 @@ public final class Ingest implements AutoCloseable {
     return credit.take(flow, 0).after(age);
   }
 
+  public SlotRange shardAt(int slot) {
+    return find(shards.ranges(), slot);
+  }
+
+  private static SlotRange find(List<SlotRange> ranges, int slot) {
+    int low = 0;
+    for (int high = ranges.size() - 1; low < high; ) {
+      int middle = (low + high) / 2;
+      if (slot < ranges.get(middle).to()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return ranges.get(low);
+  }
+
+  public AsideRoom asideRoom() {
+    return asideRoom;
+  }
+
   public Aftermath aftermath() {
     return aftermath;
   }
@@ -149,6 +175,10 @@ public final class Ingest implements AutoCloseable {
     /// Whether it comes from a gateway that a refusal of some rows brings to a halt.
     boolean hasQueue() {
       return isRetriedWhole && new SeenDevices().add(cursor()).areSeveral();
+    }
+
+    Request with(PositionWriter some) {
+      return new Request(flow, some.array(), 0, some.size(), held, isRetriedWhole);
     }
 
     PositionCursor cursor() {
@@ -164,7 +194,7 @@ public final class Ingest implements AutoCloseable {
     try {
       sender = senders.get(line);
     } catch (Problem refusal) {
-      count(request).forEach(Credit.Grant::refused);
+      count(request, request.length()).forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
     }
     if (aftermath.owesAny() && line.sender() == senderOf(caller)) {
@@ -183,32 +213,79 @@ public final class Ingest implements AutoCloseable {
         () -> save(caller, sender, request));
   }
 
+  /// Each shard's rows give their memory and credit back as they are saved, so that a late shard
+  /// keeps only its own.
   private CompletableFuture<Void> save(Caller caller, OrderedSender sender, Request request) {
-    int heldBytes = request.length() + OVERHEAD_BYTES;
-    List<Credit.Grant> grants = count(request);
+    Map<SlotRange, Request> parts = byShard(request);
     try {
-      budget.take(caller, heldBytes);
+      budget.take(caller, request.length() + (long) OVERHEAD_BYTES * parts.size());
     } catch (Problem refusal) {
-      grants.forEach(Credit.Grant::refused);
+      count(request, request.length()).forEach(Credit.Grant::refused);
       return CompletableFuture.failedFuture(refusal);
     }
-    CompletableFuture<Void> saved = sender.send(request.rows(), request.offset(), request.length());
-    var _ =
-        saved.whenComplete(
-            (_, failure) -> {
-              budget.giveBack(caller, heldBytes);
-              Problem refusal = failure == null ? null : Problem.of(failure);
-              grants.forEach(grant -> grant.answered(refusal));
-            });
+    boolean isWhole = parts.size() == 1;
+    List<Credit.Grant> grants = count(request, isWhole ? request.length() : 0);
+    Set<String> operators = isWhole ? Set.of() : namedIn(request);
+    var saved = new CompletableFuture<Void>();
+    var unsaved = new AtomicInteger(parts.size());
+    parts.forEach(
+        (slots, part) -> {
+          int bytes = part.length();
+          Credit.Grant own =
+              isWhole ? grants.getFirst() : credit.take(request.flow(), bytes).naming(operators);
+          own.forShard(slots);
+          var _ =
+              sender
+                  .send(part.rows(), part.offset(), bytes)
+                  .whenComplete(
+                      (_, failure) -> {
+                        budget.giveBack(caller, bytes + OVERHEAD_BYTES);
+                        if (!isWhole && failure == null) {
+                          own.answered(null);
+                        } else if (!isWhole) {
+                          own.cancel();
+                        }
+                        if (failure != null || unsaved.decrementAndGet() == 0) {
+                          end(saved, grants, failure);
+                        }
+                      });
+        });
     return saved;
   }
 
+  private static void end(
+      CompletableFuture<Void> saved, List<Credit.Grant> grants, @Nullable Throwable failure) {
+    Problem refusal = failure == null ? null : Problem.of(failure);
+    grants.forEach(grant -> grant.answered(refusal));
+    var _ = failure == null ? saved.complete(null) : saved.completeExceptionally(failure);
+  }
+
+  private Map<SlotRange, Request> byShard(Request request) {
+    PositionCursor row = request.cursor();
+    SlotRange first = row.next() ? shardAt(row.slot()) : SlotRange.ALL;
+    boolean isWhole = true;
+    while (isWhole && row.next()) {
+      isWhole = first.contains(row.slot());
+    }
+    if (isWhole) {
+      return Map.of(first, request);
+    }
+    List<SlotRange> ranges = shards.ranges();
+    Map<SlotRange, PositionWriter> dealt = new HashMap<>();
+    int shareBytes = request.length() / ranges.size();
+    for (row = request.cursor(); row.next(); ) {
+      dealt.computeIfAbsent(find(ranges, row.slot()), _ -> new PositionWriter(shareBytes)).add(row);
+    }
+    Map<SlotRange, Request> parts = new HashMap<>();
+    dealt.forEach((slots, rows) -> parts.put(slots, request.with(rows)));
+    return parts;
+  }
+
   /// Counts a request as our delay. Live rows among its backlog count as live.
-  private List<Credit.Grant> count(Request request) {
+  private List<Credit.Grant> count(Request request, int bytes) {
     FlowKey flow = request.flow();
     Set<String> operators = namedIn(request);
-    Credit.Grant whole =
-        credit.take(flow, request.length()).naming(operators).after(request.held());
+    Credit.Grant whole = credit.take(flow, bytes).naming(operators).after(request.held());
     if (request.hasQueue()) {
       whole.withQueue();
     }

@@ -39,13 +39,13 @@ final class MqttBatch {
   ///
   /// @param awaited the numbers of those whose sender has kept a copy, and awaits an
   ///   acknowledgement that can only say that they are saved
+  record Part(PositionWriter rows, BitSet awaited, Sources sources) {}
+
+  /// The publications that a part's rows came from.
+  ///
   /// @param first the number of the publication that the first row is of
   /// @param ends for that publication and those after it, how many rows there are up to its last
-  record Part(PositionWriter rows, BitSet awaited, int first, IntList ends) {
-    boolean isAllAwaited() {
-      return awaited.cardinality() == rows.rows();
-    }
-  }
+  record Sources(int first, IntList ends) {}
 
   private final List<Publication> publications;
   private final int partBytes;
@@ -89,7 +89,8 @@ final class MqttBatch {
   /// Takes too long for an event loop.
   Part nextPart() {
     var rows = new PositionWriter(partBytes / 2);
-    var part = new Part(rows, new BitSet(), next, new IntArrayList());
+    var sources = new Sources(next, new IntArrayList());
+    var part = new Part(rows, new BitSet(), sources);
     while (!isRead() && rows.size() < partBytes) {
       if (reading == null) {
         reading = open(next);
@@ -97,8 +98,8 @@ final class MqttBatch {
       int before = rows.rows();
       boolean more = reading != null && reading.fill(rows, partBytes);
       part.awaited().set(before, rows.rows(), !answersRefusals && isAnswered(next));
-      part.ends().size(next - part.first());
-      part.ends().add(rows.rows());
+      sources.ends().size(next - sources.first());
+      sources.ends().add(rows.rows());
       if (!more) {
         reading = null;
         next++;
@@ -108,7 +109,7 @@ final class MqttBatch {
   }
 
   /// Notes the rows of a part that a limit has refused, and returns how many nobody is told of.
-  int onLeftOut(Part part, BitSet rows) {
+  int onLeftOut(Sources part, BitSet rows) {
     int untold = 0;
     for (int i = 0, from = 0; i < part.ends().size() && !rows.isEmpty(); i++) {
       int refused = rows.get(from, part.ends().getInt(i)).cardinality();
@@ -138,6 +139,19 @@ final class MqttBatch {
   /// Completes once its malformed messages so far may be acknowledged.
   CompletableFuture<Void> listed() {
     return malformed.isEmpty() ? CompletableFuture.completedFuture(null) : way.listed();
+  }
+
+  boolean hasMalformed() {
+    return !malformed.isEmpty();
+  }
+
+  int publications() {
+    return publications.size();
+  }
+
+  /// Keeps only what their acknowledgements need. It must have been read.
+  void dropPayloads() {
+    publications.replaceAll(each -> new Publication("", each.qos(), each.packetId(), null));
   }
 
   boolean isRead() {

@@ -7,6 +7,7 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.server.auth.Caller;
+import dev.waypost.server.ingest.Credit;
 import dev.waypost.server.ingest.Ingest;
 import dev.waypost.server.ingest.SeenDevices;
 import dev.waypost.server.problem.Problem;
@@ -28,13 +29,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Saves one connection's publications in order, and acknowledges each only once it is saved.
 ///
 /// Nothing is read before it has its [MqttTurn]. One batch is on its way while the next gathers,
-/// and when that one is full we stop reading. Runs on the socket's event loop.
+/// and when that one is full we stop reading. A batch that only late shards hold is passed, and
+/// acknowledged in its turn. Runs on the socket's event loop.
 final class MqttPublications {
   static final int MAX_WAITING = 4096;
 
@@ -44,6 +47,11 @@ final class MqttPublications {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final Duration MIN_RETRY_GAP = Duration.ofMillis(100);
+
+  /// How often a part that is unsaved is looked at, in case only late shards hold it.
+  private static final Duration LOOK_GAP = Duration.ofMillis(100);
+
+  private record Dealt(MqttBatch batch, List<MqttShardQueues.Piece> pieces) {}
 
   /// What the publications need of their connection.
   interface Connection {
@@ -61,7 +69,8 @@ final class MqttPublications {
   private final Caller caller;
   private final boolean answersRefusals;
   private final Executor parsers;
-  private final MqttSaver saver;
+  private final MqttShardQueues queues;
+  private final MqttUnanswered unanswered;
   private final Queue<MqttTurn> gathering = new ArrayDeque<>();
   private final List<MqttTurn> saving = new ArrayList<>();
   private final MqttLinger linger = new MqttLinger(System.nanoTime());
@@ -79,6 +88,7 @@ final class MqttPublications {
 
   private final Patience forTurn = new Patience();
   private final Patience forSave = new Patience();
+  private final Patience forLateShards = new Patience();
   private MqttRoom.@Nullable Claim working;
   private MqttRoom.@Nullable Claim unread;
 
@@ -91,8 +101,13 @@ final class MqttPublications {
   /// Whether what comes next follows unsaved backlog.
   private boolean behindBacklog;
 
-  /// Whether the batch on its way is refused for the operator's own limit or key.
-  private boolean limited;
+  /// The steps on their way that are refused for the operator's own limit or key.
+  private final Set<Object> limited = new HashSet<>();
+
+  /// The latest part, until it is passed.
+  private @Nullable Dealt dealt;
+
+  private @Nullable Future<?> nextLook;
 
   private boolean givenUp;
 
@@ -112,7 +127,14 @@ final class MqttPublications {
         parts
             .parsers()
             .light(Objects.requireNonNullElse(caller.operator(), MemoryBudget.NO_OPERATOR));
-    saver = new MqttSaver(rows -> parts.ingest().submit(caller, rows), parsers);
+    queues =
+        new MqttShardQueues(
+            parts.ingest()::shardAt,
+            () -> new MqttSaver(rows -> parts.ingest().submit(caller, rows), parsers),
+            this::save,
+            System::nanoTime);
+    unanswered =
+        new MqttUnanswered(parts.ingest().asideRoom(), caller, this::holdUp, System::nanoTime);
   }
 
   Caller caller() {
@@ -127,7 +149,9 @@ final class MqttPublications {
       return coming.takeOutOfTurn();
     }
     if (coming == null) {
-      if (limited || gatheredBytes >= MAX_WAITING_BYTES || gatheredPublications >= MAX_WAITING) {
+      if (isLimited()
+          || gatheredBytes >= MAX_WAITING_BYTES
+          || gatheredPublications >= MAX_WAITING) {
         return false;
       }
       coming = new MqttTurn(parts, caller, behindBacklog, run).naming(named);
@@ -151,7 +175,7 @@ final class MqttPublications {
     if (turn != null) {
       coming = null;
       turn.arrived();
-      if (limited) {
+      if (isLimited()) {
         turn.stopCounting();
       }
       gathering.add(turn);
@@ -248,6 +272,7 @@ final class MqttPublications {
     gatheredPublications -= publications.size();
     var batch = new MqttBatch(publications, bytes, caller, parts.way(), answersRefusals);
     var room = new CompletableFuture<Boolean>();
+    unanswered.begin(batch);
     forSave.begin();
     working =
         parts
@@ -272,7 +297,7 @@ final class MqttPublications {
           if (caller.operator() == null) {
             noteOperators(rows.cursor());
           }
-          save(batch, saver.begin(part));
+          save(batch, part);
         },
         _ -> giveUp());
   }
@@ -288,28 +313,74 @@ final class MqttPublications {
     }
   }
 
-  private void save(MqttBatch batch, MqttSaver.Saving part) {
-    whenDone(
-        CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
-            .thenCompose(_ -> part.attempt())
-            .thenCombine(batch.listed(), (leftOut, _) -> leftOut),
-        leftOut -> {
-          limited = false;
-          forSave.end();
-          parts.way().saved(part.rows() - leftOut.cardinality());
-          parts.way().lost(batch.onLeftOut(part.part(), leftOut));
-          if (batch.isRead()) {
-            acknowledge(batch);
-          } else {
-            forSave.begin();
-            saveRest(batch);
-          }
-        },
-        problem -> retry(problem, () -> save(batch, part)));
+  private void save(MqttBatch batch, MqttBatch.Part part) {
+    MqttBatch.Sources sources = part.sources();
+    List<MqttShardQueues.Piece> pieces =
+        queues.add(
+            part,
+            leftOut -> {
+              parts.way().lost(batch.onLeftOut(sources, leftOut));
+              goOn();
+            });
+    if (pieces.isEmpty() || batch.hasMalformed()) {
+      persist(batch::listed, _ -> await(new Dealt(batch, pieces)));
+    } else {
+      await(new Dealt(batch, pieces));
+    }
   }
 
-  private void acknowledge(MqttBatch batch) {
-    connection.write(batch.receipts(unreleased));
+  private void save(MqttSaver.Saving rows, Consumer<BitSet> then) {
+    persist(
+        rows::attempt,
+        leftOut -> {
+          parts.way().saved(rows.rows() - leftOut.cardinality());
+          then.accept(leftOut);
+        });
+  }
+
+  private void await(Dealt part) {
+    dealt = part;
+    goOn();
+  }
+
+  /// Passes the latest part if it may, and acknowledges what is saved.
+  private void goOn() {
+    Dealt part = dealt;
+    boolean passed = part != null && mayPass(part.pieces()) && unanswered.pass(part.pieces());
+    List<MqttBatch> saved = unanswered.takeSaved();
+    saved.forEach(batch -> connection.write(batch.receipts(unreleased)));
+    if (!saved.isEmpty()) {
+      forLateShards.end();
+    }
+    if (unanswered.hasPassedAny()) {
+      forLateShards.begin();
+    }
+    if (part != null && passed) {
+      onPassed(part.batch());
+    } else if (part != null && nextLook == null && devices.areSeveral()) {
+      nextLook =
+          after(
+              LOOK_GAP,
+              () -> {
+                nextLook = null;
+                goOn();
+              });
+    }
+  }
+
+  private boolean mayPass(List<MqttShardQueues.Piece> pieces) {
+    return pieces.stream().allMatch(MqttShardQueues.Piece::isSaved)
+        || (!isLimited() && devices.areSeveral() && queues.onlyLateShardsHold(pieces));
+  }
+
+  private void onPassed(MqttBatch batch) {
+    dealt = null;
+    forSave.end();
+    if (!batch.isRead()) {
+      forSave.begin();
+      saveRest(batch);
+      return;
+    }
     saving.forEach(MqttTurn::end);
     endBatch();
     gatherOn();
@@ -318,27 +389,56 @@ final class MqttPublications {
     behindBacklog &= !saving.isEmpty() || !gathering.isEmpty() || coming != null;
   }
 
+  /// Repeats a step until it has worked, or we give up.
+  private <T> void persist(Supplier<CompletableFuture<T>> step, Consumer<T> then) {
+    whenDone(
+        CompletableFuture.runAsync(() -> parts.keys().checkLive(caller), Runnable::run)
+            .thenCompose(_ -> step.get()),
+        result -> {
+          boolean wasLimited = limited.remove(step);
+          then.accept(result);
+          if (wasLimited) {
+            connection.readOn();
+          }
+        },
+        problem -> retry(problem, step, () -> persist(step, then)));
+  }
+
   /// Rows that a limit refuses may wait for ever, so they keep no memory that others wait for.
-  private void retry(Problem problem, Runnable again) {
-    limited = problem.namesLimit() || !problem.isTransient();
-    if (limited) {
+  private void retry(Problem problem, Object step, Runnable again) {
+    if (problem.namesLimit() || !problem.isTransient()) {
+      limited.add(step);
       read().forEach(MqttTurn::stopCounting);
+    } else {
+      limited.remove(step);
     }
     if (problem.namesLimit() && devices.areSeveral()) {
-      saving.getFirst().onLimited(problem);
+      holdUp(Duration.ZERO).withQueue().answered(problem);
     }
-    if (!problem.isTransient() || (limited && parts.room().isShort(caller))) {
+    if (!problem.isTransient() || (isLimited() && parts.room().isShort(caller))) {
       giveUp();
     } else {
       var _ = after(Collections.max(List.of(MIN_RETRY_GAP, problem.retryAfter())), again);
     }
   }
 
+  private boolean isLimited() {
+    return !limited.isEmpty();
+  }
+
+  private Credit.Grant holdUp(Duration age) {
+    boolean backlog = saving.isEmpty() ? behindBacklog : saving.getFirst().isBacklog();
+    return parts.ingest().holdUp(caller.operator(), backlog, age).naming(named);
+  }
+
   /// Nothing that came later is saved ahead of what is dropped here.
   private void giveUp() {
     givenUp = true;
+    dealt = null;
     connection.hangUp();
-    turns().forEach(limited ? MqttTurn::end : MqttTurn::refuse);
+    turns().forEach(isLimited() ? MqttTurn::end : MqttTurn::refuse);
+    unanswered.giveUp(!isLimited());
+    forLateShards.end();
     endBatch();
     gathering.clear();
     onClosed();

@@ -13,10 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/// Saves one connection's rows, and goes device by device once a limit refuses some. A refused
-/// device with no rows that are awaited is left out: nobody sends those of QoS 0 again, so waiting
-/// for it would cost all others theirs. Any other is tried again, without those that are saved. For
-/// one attempt at a time.
+/// Saves one connection's rows for a shard, and goes device by device once a limit refuses some. A
+/// refused device with no rows that are awaited is left out: nobody sends those of QoS 0 again, so
+/// waiting for it would cost all others theirs. Any other is tried again, without those that are
+/// saved. For one attempt at a time.
 final class MqttSaver {
   private record Device(String operator, String id) {}
 
@@ -31,36 +31,32 @@ final class MqttSaver {
     this.parsers = parsers;
   }
 
-  Saving begin(MqttBatch.Part part) {
-    return new Saving(part);
+  /// @param awaited see [MqttBatch.Part]
+  Saving begin(PositionWriter rows, BitSet awaited) {
+    return new Saving(rows, awaited);
   }
 
-  /// One part, through all of its attempts.
+  /// Some rows, through all of their attempts.
   final class Saving {
-    private final MqttBatch.Part part;
+    private final PositionWriter rows;
+    private final BitSet awaitedRows;
     private final Set<Device> saved = ConcurrentHashMap.newKeySet();
     private volatile boolean apart;
 
-    private Saving(MqttBatch.Part part) {
-      this.part = part;
-      apart = expectRefusals && !part.isAllAwaited();
-    }
-
-    MqttBatch.Part part() {
-      return part;
+    private Saving(PositionWriter rows, BitSet awaitedRows) {
+      this.rows = rows;
+      this.awaitedRows = awaitedRows;
+      apart = expectRefusals && awaitedRows.cardinality() < rows.rows();
     }
 
     int rows() {
-      return part.rows().rows();
+      return rows.rows();
     }
 
     /// Gives the numbers of the rows that were left out. After a failure it may be called again.
     CompletableFuture<BitSet> attempt() {
-      if (rows() == 0) {
-        return CompletableFuture.completedFuture(new BitSet(0));
-      }
       CompletableFuture<Boolean> whole =
-          apart ? CompletableFuture.completedFuture(false) : unlessRefused(part.rows());
+          apart ? CompletableFuture.completedFuture(false) : unlessRefused(rows);
       return whole.thenCompose(
           taken ->
               taken
@@ -72,14 +68,14 @@ final class MqttSaver {
       apart = true;
       Map<Device, PositionWriter> devices = new LinkedHashMap<>();
       Set<Device> awaited = new HashSet<>();
-      PositionCursor row = part.rows().cursor();
+      PositionCursor row = rows.cursor();
       for (int i = 0; row.next(); i++) {
         int bytes = row.length();
         Device device = new Device(row.operator(), row.device());
         if (!saved.contains(device)) {
           devices.computeIfAbsent(device, _ -> new PositionWriter(bytes)).add(row);
         }
-        if (part.awaited().get(i)) {
+        if (awaitedRows.get(i)) {
           awaited.add(device);
         }
       }
@@ -90,8 +86,8 @@ final class MqttSaver {
           .thenApplyAsync(_ -> leftOut(), parsers);
     }
 
-    private CompletableFuture<Void> save(Device device, PositionWriter rows, boolean awaited) {
-      return (awaited ? ingest.apply(rows).thenApply(_ -> true) : unlessRefused(rows))
+    private CompletableFuture<Void> save(Device device, PositionWriter its, boolean awaited) {
+      return (awaited ? ingest.apply(its).thenApply(_ -> true) : unlessRefused(its))
           .thenAccept(
               taken -> {
                 if (taken) {
@@ -102,7 +98,7 @@ final class MqttSaver {
 
     private BitSet leftOut() {
       var leftOut = new BitSet();
-      PositionCursor row = part.rows().cursor();
+      PositionCursor row = rows.cursor();
       for (int i = 0; row.next(); i++) {
         leftOut.set(i, !saved.contains(new Device(row.operator(), row.device())));
       }

@@ -4,7 +4,6 @@ import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.server.auth.Caller;
 import dev.waypost.server.ingest.Credit;
-import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,14 +99,8 @@ final class MqttTurn {
     }
   }
 
-  /// Says that the connection is not read until a retry of these rows has been saved.
-  void onLimited(Problem refusal) {
-    parts
-        .ingest()
-        .holdUp(caller.operator(), flow.backlog(), Duration.ZERO)
-        .naming(operators)
-        .withQueue()
-        .answered(refusal);
+  boolean isBacklog() {
+    return flow.backlog();
   }
 
   /// Its rows wait for a limit of their operator's, and give up their credit.

@@ -8,6 +8,7 @@ import dev.waypost.server.ingest.StreamPeriods;
 import dev.waypost.server.source.KafkaPlace.Sender;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,15 @@ final class KafkaBatch {
 
   /// Where a row came from.
   private record Part(KafkaPlace place, long offset) {}
+
+  /// Its rows of one shard.
+  ///
+  /// @param offsets for each place, that of the first record with one of them
+  record Slice(PositionWriter rows, Map<KafkaPlace, Long> offsets, long sinceNanos) {
+    long heapBytes() {
+      return rows.array().length + 64L * (offsets.size() + 2);
+    }
+  }
 
   private final PositionWriter rows = new PositionWriter();
   private final List<Part> parts = new ArrayList<>();
@@ -51,6 +61,7 @@ final class KafkaBatch {
   }
 
   void add(PositionCursor row, KafkaPlace place, long offset) {
+    begunNanos = begun || !parts.isEmpty() ? begunNanos : System.nanoTime();
     parts.add(new Part(place, offset));
     rows.add(row);
   }
@@ -76,6 +87,34 @@ final class KafkaBatch {
 
   PositionWriter rows() {
     return rows;
+  }
+
+  /// Copies the rows of the shards that `shardAt` gives for their slots.
+  Map<SlotRange, Slice> slices(IntFunction<Optional<SlotRange>> shardAt) {
+    Map<SlotRange, Slice> slices = new HashMap<>();
+    PositionCursor row = rows.cursor();
+    for (int i = 0; row.next(); i++) {
+      Optional<SlotRange> slots = shardAt.apply(row.slot());
+      if (slots.isPresent()) {
+        Slice slice =
+            slices.computeIfAbsent(
+                slots.get(), _ -> new Slice(new PositionWriter(256), new HashMap<>(), begunNanos));
+        slice.rows().add(row);
+        slice.offsets().merge(parts.get(i).place(), parts.get(i).offset(), Math::min);
+      }
+    }
+    return slices;
+  }
+
+  /// Copies the other rows.
+  PositionWriter rowsOutside(IntFunction<Optional<SlotRange>> shardAt) {
+    var rest = new PositionWriter(rows.size());
+    for (PositionCursor row = rows.cursor(); row.next(); ) {
+      if (shardAt.apply(row.slot()).isEmpty()) {
+        rest.add(row);
+      }
+    }
+    return rest;
   }
 
   /// Notes the refused rows in their places, each of which may have `most` debts.

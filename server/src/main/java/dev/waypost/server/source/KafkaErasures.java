@@ -33,6 +33,8 @@ final class KafkaErasures {
   /// The timestamps of the rows with no time that may yet be tried from memory, by [#markOf].
   private Long2LongMap inHand = new Long2LongOpenHashMap();
 
+  private int lastKept;
+
   /// @param operator the source's, or null if it carries any
   KafkaErasures(Supplier<ControlView> views, @Nullable String operator) {
     this.views = views;
@@ -62,13 +64,14 @@ final class KafkaErasures {
     return left;
   }
 
-  /// No other row that has been read will be tried again.
-  void keepOnly(Stream<PositionWriter> refused) {
-    if (inHand.isEmpty()) {
+  /// No other row that has been read will be tried again. Those may be many, so it does nothing
+  /// until it remembers twice as many as it last kept.
+  void keepOnly(Stream<PositionWriter> unsaved) {
+    if (inHand.size() <= 2 * lastKept) {
       return;
     }
     Long2LongMap kept = new Long2LongOpenHashMap();
-    for (PositionWriter rows : refused.toList()) {
+    for (PositionWriter rows : unsaved.toList()) {
       for (PositionCursor row = rows.cursor(); row.next(); ) {
         if (isInHand(row)) {
           kept.put(markOf(row), inHand.get(markOf(row)));
@@ -76,6 +79,7 @@ final class KafkaErasures {
       }
     }
     inHand = kept;
+    lastKept = kept.size();
   }
 
   private boolean isInHand(PositionCursor row) {

@@ -14,14 +14,28 @@ import org.jspecify.annotations.Nullable;
 /// all nodes, so that each shard knows whom it holds up.
 ///
 /// @param operator null if the rows name their own
-record KafkaIntake(Ingest ingest, String name, @Nullable String operator) {
+record KafkaIntake(Ingest ingest, String name, @Nullable String operator)
+    implements KafkaSidings.Room {
   KafkaIntake(Ingest ingest, KafkaSource source) {
     this(ingest, source.name(), source.operator());
   }
 
   CompletableFuture<Void> submit(byte[] rows, int length) {
-    var caller = new Caller("source " + name, operator, Set.of(Scope.SEND));
-    return ingest.submit(caller, sender(), rows, 0, length);
+    return ingest.submit(caller(), sender(), rows, 0, length);
+  }
+
+  @Override
+  public boolean tryTake(long bytes) {
+    return ingest.asideRoom().tryTake(caller(), bytes);
+  }
+
+  @Override
+  public void giveBack(long bytes) {
+    ingest.asideRoom().giveBack(caller(), bytes);
+  }
+
+  private Caller caller() {
+    return new Caller("source " + name, operator, Set.of(Scope.SEND));
   }
 
   /// As [Ingest#holdUp].

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
@@ -59,6 +60,11 @@ final class KafkaLag implements ConsumerRebalanceListener, AutoCloseable {
 
   /// To be called after each poll. What the brokers keep from us for long is not our delay.
   void count() {
+    count(OptionalLong.empty());
+  }
+
+  /// The same, where rows that have been read wait for a late shard since some time.
+  void count(OptionalLong asideSinceNanos) {
     long nowNanos = clock.getAsLong();
     long longestNanos = Holdup.LONGEST_ABSENCE.toNanos();
     partitions
@@ -71,6 +77,7 @@ final class KafkaLag implements ConsumerRebalanceListener, AutoCloseable {
     for (Behind behind : partitions.values()) {
       ageNanos = Math.max(ageNanos, nowNanos - behind.marks.getFirst().nanos());
     }
+    ageNanos = Math.max(ageNanos, nowNanos - asideSinceNanos.orElse(nowNanos + 1));
     cancel();
     grant = closed || ageNanos < 0 ? null : delays.begin(Duration.ofNanos(ageNanos));
   }

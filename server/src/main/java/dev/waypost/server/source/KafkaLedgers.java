@@ -19,7 +19,7 @@ import java.util.UUID;
 
 /// Carries a partition's debts to its next reader, where they are too many for the metadata of an
 /// offset. One that is lost costs only repeats, so they lie in memory. Thread-safe.
-final class KafkaLedgers {
+final class KafkaLedgers implements KafkaSession.Ledgers {
   private static final Method<Some, Boolean> KEEP =
       new Method<>("sources.ledgers.keep", Some.class, Boolean.class);
   private static final Method<Wanted, Some> FIND =
@@ -62,7 +62,8 @@ final class KafkaLedgers {
   }
 
   /// For a reader that gives up their partitions. Blocks for a moment.
-  void leave(List<Ledger> ledgers) {
+  @Override
+  public void leave(List<Ledger> ledgers) {
     if (!ledgers.isEmpty()) {
       List<NodeId> keepers = control.view().membersFrom(peers.self().id(), KEEPERS);
       var _ = askAll(keepers, KEEP, new Some(ledgers), KEEP_PATIENCE);
@@ -70,7 +71,8 @@ final class KafkaLedgers {
   }
 
   /// Those that any member has. Blocks for a moment.
-  Map<UUID, Ledger> find(Set<UUID> ids) {
+  @Override
+  public Map<UUID, Ledger> find(Set<UUID> ids) {
     Map<UUID, Ledger> found = new HashMap<>(kept.getAllPresent(ids));
     if (found.size() < ids.size()) {
       List<NodeId> members = control.view().members().stream().map(Member::id).toList();

@@ -106,6 +106,14 @@ final class KafkaPlace {
   /// Those that have a debt.
   private final Set<SlotRange> stranded = new HashSet<>();
 
+  /// For each late shard, where its rows begin that the [KafkaSidings] have yet to save. Only the
+  /// next reader is owed those.
+  private Map<SlotRange, Long> aside = Map.of();
+
+  /// The same for rows that they have forgotten. These become debts when reading starts over, since
+  /// the batch in hand does not have them.
+  private final Map<SlotRange, Long> forgotten = new HashMap<>();
+
   /// All rows before it are saved or owed.
   private long readTo;
 
@@ -268,6 +276,45 @@ final class KafkaPlace {
     }
   }
 
+  void setAside(Map<SlotRange, Long> offsets) {
+    aside = offsets;
+  }
+
+  /// A shard's rows from `offset` on are to be read again, before any later one of them is saved.
+  void oweAgain(SlotRange slots, long offset) {
+    forgotten.merge(slots, offset, Math::min);
+  }
+
+  boolean mustStartOver() {
+    return !forgotten.isEmpty();
+  }
+
+  /// Drops what was looked at since it last settled, and goes to the [#wanted] offset.
+  void startOver() {
+    waiting = withDoubts(waiting, forgotten);
+    forgotten.forEach(
+        (slots, offset) -> {
+          Debt known = debts.getOrDefault(Sender.in(slots), new Debt(readTo, null));
+          put(Sender.in(slots), new Debt(Math.min(offset, known.offset()), known.refusal()));
+        });
+    forgotten.clear();
+    next = wanted();
+  }
+
+  /// Any record from those offsets on may have an unsaved row.
+  private KafkaWaiting withDoubts(KafkaWaiting known, Map<SlotRange, Long> offsets) {
+    long from = offsets.values().stream().reduce(readTo, Math::min);
+    return from == readTo ? known : known.withDoubt(from, readTo);
+  }
+
+  /// What is owed for late shards, to whoever reads next.
+  private Map<SlotRange, Long> owedForLateShards() {
+    Map<SlotRange, Long> owed = new HashMap<>(aside);
+    forgotten.forEach((slots, offset) -> owed.merge(slots, offset, Math::min));
+    owed.values().removeIf(offset -> offset >= readTo);
+    return owed;
+  }
+
   private void put(Sender sender, Debt debt) {
     debts.put(sender, debt);
     if (sender.slots() != null) {
@@ -362,7 +409,7 @@ final class KafkaPlace {
   }
 
   private long firstUnsaved() {
-    long offset = readTo;
+    long offset = owedForLateShards().values().stream().reduce(readTo, Math::min);
     for (Debt debt : debts.values()) {
       offset = Math.min(offset, debt.offset());
     }
@@ -424,8 +471,16 @@ final class KafkaPlace {
           byDevice.put(sender, debt.offset());
           byOperator.merge(sender.everyDevice(), debt.offset(), Math::min);
         });
+    Map<SlotRange, Long> late = owedForLateShards();
+    late.forEach(
+        (slots, offset) -> {
+          byDevice.merge(Sender.in(slots), offset, Math::min);
+          byOperator.merge(Sender.in(slots), offset, Math::min);
+        });
     List<Span> spans =
-        debts.isEmpty() ? null : waitingOrRefused().coarsened(MOST_SPANS_IN_NOTE).spans();
+        byDevice.isEmpty()
+            ? null
+            : withDoubts(waitingOrRefused(), late).coarsened(MOST_SPANS_IN_NOTE).spans();
     Optional<String> whole = noteOf(byDevice, null, spans);
     if (whole.isPresent()) {
       ledger = null;

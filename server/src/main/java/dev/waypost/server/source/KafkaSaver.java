@@ -2,16 +2,19 @@ package dev.waypost.server.source;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.ingest.AsideRoom;
 import dev.waypost.server.message.WayIn;
 import dev.waypost.server.problem.Problem;
 import dev.waypost.server.source.KafkaPlace.Sender;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Sees a source's rows saved, so that a refusal of some devices fails no others. For one thread.
@@ -28,6 +32,16 @@ final class KafkaSaver {
 
   /// Ingest has ridden out a failover by the time that it first says 503.
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /// Rows that have been submitted together.
+  record Attempt(PositionWriter rows, CompletableFuture<Void> answer) {
+    /// Whether it is unanswered, or has failed for no limit of its operator's.
+    boolean isLate() {
+      return !answer.isDone()
+          || (answer.isCompletedExceptionally()
+              && !Problem.of(answer.exceptionNow()).refusesSomeRows());
+    }
+  }
 
   private final Function<PositionWriter, CompletableFuture<Void>> ingest;
   private final KafkaStrandings strandings;
@@ -49,31 +63,41 @@ final class KafkaSaver {
   /// no node can save to. Throws the cause if only this node cannot save them.
   ///
   /// @param expectRefusals saves the repeats that come of trying each operator's rows whole first
-  /// @param meanwhile is run about once a second, and may throw to end the wait
+  /// @param meanwhile is run at least once a second, and may throw to end the wait
   /// @return the devices that are refused, with the reasons
   Map<Sender, String> save(PositionWriter rows, boolean expectRefusals, Runnable meanwhile) {
+    return save(rows, expectRefusals, meanwhile, _ -> false);
+  }
+
+  /// The same, but for the rows of late shards that `takesOver` agrees to see saved.
+  Map<Sender, String> save(
+      PositionWriter rows,
+      boolean expectRefusals,
+      Runnable meanwhile,
+      Predicate<Map<SlotRange, List<Attempt>>> takesOver) {
     Map<Sender, String> refused = new HashMap<>();
     Map<Sender, PositionWriter> left = new LinkedHashMap<>();
     deal(rows, expectRefusals, left, refused);
     Long failingSinceNanos = null;
     while (!left.isEmpty()) {
-      Map<Sender, CompletableFuture<Void>> answers = new LinkedHashMap<>();
-      left.forEach((sender, its) -> answers.put(sender, ingest.apply(its)));
-      await(CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new)), meanwhile);
+      Map<Sender, Attempt> attempts = new LinkedHashMap<>();
+      left.forEach((sender, its) -> attempts.put(sender, attempt(its)));
+      awaitOrHandOver(attempts, meanwhile, takesOver);
       Map<Sender, PositionWriter> again = new LinkedHashMap<>();
       Map<Sender, Problem> failing = new LinkedHashMap<>();
       Duration pause = Duration.ZERO;
-      for (var each : left.entrySet()) {
+      for (var each : attempts.entrySet()) {
         Sender sender = each.getKey();
-        CompletableFuture<Void> answer = requireNonNull(answers.get(sender));
+        PositionWriter its = each.getValue().rows();
+        CompletableFuture<Void> answer = each.getValue().answer();
         if (!answer.isCompletedExceptionally()) {
-          way.saved(each.getValue().rows());
+          onSaved(its);
           continue;
         }
         Problem problem = Problem.of(answer.exceptionNow());
         boolean busy = problem.status() == Problem.OVERLOADED && !problem.refusesSomeRows();
         if (!busy && sender.device().isEmpty()) {
-          deal(each.getValue(), true, again, refused);
+          deal(its, true, again, refused);
         } else if (problem.refusesSomeRows()) {
           refused.put(sender, problem.detail());
         } else {
@@ -81,7 +105,7 @@ final class KafkaSaver {
             failingSinceNanos = failingSinceNanos == null ? System.nanoTime() : failingSinceNanos;
             failing.put(sender, problem);
           }
-          again.put(sender, each.getValue()); // The same bytes join a save that is under way.
+          again.put(sender, its); // The same bytes join a save that is under way.
           pause = problem.retryAfter().compareTo(TURN) < 0 ? MIN_RETRY_GAP : TURN;
         }
       }
@@ -103,6 +127,44 @@ final class KafkaSaver {
       }
     }
     return refused;
+  }
+
+  Attempt attempt(PositionWriter rows) {
+    return new Attempt(rows, ingest.apply(rows));
+  }
+
+  void onSaved(PositionWriter rows) {
+    way.saved(rows.rows());
+  }
+
+  /// Leaves only attempts that are answered.
+  private void awaitOrHandOver(
+      Map<Sender, Attempt> attempts,
+      Runnable meanwhile,
+      Predicate<Map<SlotRange, List<Attempt>>> takesOver) {
+    var all =
+        CompletableFuture.allOf(
+            attempts.values().stream().map(Attempt::answer).toArray(CompletableFuture[]::new));
+    while (true) {
+      boolean answered = isDoneWithin(all, AsideRoom.PATIENCE);
+      Map<Sender, Attempt> late = new HashMap<>(attempts);
+      late.values().removeIf(attempt -> !attempt.isLate());
+      if (!late.isEmpty()
+          && takesOver.test(late.values().stream().collect(groupingBy(this::shardOf)))) {
+        attempts.keySet().removeAll(late.keySet());
+        return;
+      }
+      if (answered) {
+        return;
+      }
+      meanwhile.run();
+    }
+  }
+
+  private SlotRange shardOf(Attempt attempt) {
+    PositionCursor row = attempt.rows().cursor();
+    var _ = row.next();
+    return strandings.shardAt(row.slot());
   }
 
   /// Throws unless the shards of these devices fail the other nodes too.
@@ -153,13 +215,16 @@ final class KafkaSaver {
         refused.computeIfAbsent(Sender.of(row), _ -> "no node can save to shard " + stranded.get());
         continue;
       }
-      var sender = new Sender(row.operator(), byDevice ? row.device() : "");
+      Sender sender =
+          byDevice
+              ? Sender.of(row)
+              : new Sender(row.operator(), "", strandings.shardAt(row.slot()));
       int bytes = row.length();
       to.computeIfAbsent(sender, _ -> new PositionWriter(bytes)).add(row);
     }
   }
 
-  private static PositionWriter firstOf(PositionWriter rows) {
+  static PositionWriter firstOf(PositionWriter rows) {
     var first = new PositionWriter();
     PositionCursor row = rows.cursor();
     if (row.next()) {
@@ -169,18 +234,22 @@ final class KafkaSaver {
   }
 
   private static void await(CompletableFuture<?> all, Runnable meanwhile) {
-    while (true) {
-      try {
-        all.get(TURN.toMillis(), MILLISECONDS);
-        return;
-      } catch (ExecutionException someFailed) {
-        return;
-      } catch (TimeoutException _) {
-        meanwhile.run();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IllegalStateException(e);
-      }
+    while (!isDoneWithin(all, TURN)) {
+      meanwhile.run();
+    }
+  }
+
+  private static boolean isDoneWithin(CompletableFuture<?> all, Duration time) {
+    try {
+      all.get(time.toMillis(), MILLISECONDS);
+      return true;
+    } catch (ExecutionException someFailed) {
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(e);
     }
   }
 }

@@ -4,19 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import dev.waypost.model.PositionCursor;
 import dev.waypost.model.PositionWriter;
+import dev.waypost.model.SlotRange;
 import dev.waypost.server.source.KafkaPlace.Ledger;
 import dev.waypost.server.source.KafkaPlace.Refusal;
 import dev.waypost.server.source.KafkaPlace.Sender;
+import dev.waypost.server.source.KafkaSaver.Attempt;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -33,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /// One consumer's time in a source's group: poll, save, and only then commit. For one thread.
 final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private static final Duration POLL_WAIT = Duration.ofMillis(500);
+
+  /// While late shards have rows to be submitted.
+  private static final Duration SHORT_POLL_WAIT = Duration.ofMillis(20);
 
   /// A poll that finds nothing looks the same as brokers that are gone, so we ask this often.
   private static final Duration CHECK_GAP = Duration.ofSeconds(3);
@@ -51,16 +59,24 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     void reading(@Nullable String hindrance);
   }
 
+  /// See [KafkaLedgers].
+  interface Ledgers {
+    void leave(List<Ledger> ledgers);
+
+    Map<UUID, Ledger> find(Set<UUID> ids);
+  }
+
   private final KafkaSource source;
   private final Consumer<byte[], byte[]> consumer;
   private final Admin admin;
   private final KafkaGaps gaps;
   private final KafkaRecords records;
   private final KafkaSaver saver;
-  private final KafkaLedgers ledgers;
+  private final Ledgers ledgers;
   private final KafkaIntake intake;
   private final Runnable requireWanted;
   private final KafkaLag lag;
+  private final KafkaSidings sidings;
   private final KafkaBatch batch = new KafkaBatch();
   private final Map<TopicPartition, KafkaPlace> places = new HashMap<>();
 
@@ -86,7 +102,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       KafkaGaps gaps,
       KafkaRecords records,
       KafkaSaver saver,
-      KafkaLedgers ledgers,
+      Ledgers ledgers,
       KafkaIntake intake,
       Runnable requireWanted) {
     this.source = source;
@@ -99,6 +115,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     this.intake = intake;
     this.requireWanted = requireWanted;
     lag = new KafkaLag(age -> intake.holdUp(lastWasBacklog, age), System::nanoTime);
+    sidings = new KafkaSidings(saver, intake, KafkaShare.HERE.batchBytes(), System::nanoTime);
   }
 
   /// Ends only by throwing.
@@ -114,7 +131,9 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       requireWanted.run();
       standForStranded();
       ConsumerRecords<byte[], byte[]> polled =
-          batch.isBegun() ? poll(batch.untilDue(), false) : poll(POLL_WAIT, true);
+          batch.isBegun()
+              ? poll(batch.untilDue(), false)
+              : poll(sidings.isEmpty() ? POLL_WAIT : SHORT_POLL_WAIT, true);
       take(polled);
       // A poll that waits for more ends when the batch is due.
       if (!moved
@@ -133,6 +152,9 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+    if (!revoked.isEmpty()) {
+      sidings.forget();
+    }
     leaveLedgers(revoked);
     revoked.forEach(places::remove);
     moved = true;
@@ -174,6 +196,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       intake.holdUp(lastWasBacklog, Duration.ZERO).refused();
     }
     lag.close();
+    sidings.forget();
     leaveLedgers(places.keySet());
     places.clear();
   }
@@ -272,11 +295,16 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
       lastWasBacklog = batch.isBacklog(intake.ingest().nowMillis());
     }
     boolean inDebt = places.values().stream().anyMatch(KafkaPlace::hasDebts);
-    batch.owe(save(rows, inDebt), saver.strandings()::at, MAX_DEBTS / Math.max(1, places.size()));
+    if (!setLateRowsAside()) {
+      return;
+    }
+    PositionWriter rest = sidings.isEmpty() ? rows : batch.rowsOutside(sidings::at);
+    batch.owe(
+        save(rest, inDebt, this::takeOver),
+        saver.strandings()::at,
+        MAX_DEBTS / Math.max(1, places.size()));
     batch.clear();
-    records
-        .erasures()
-        .keepOnly(places.values().stream().flatMap(KafkaPlace::refusals).map(Refusal::row));
+    records.erasures().keepOnly(Stream.concat(refusals().map(Refusal::row), sidings.rows()));
     places.forEach(
         (partition, place) -> {
           if (place.settle()) {
@@ -284,14 +312,48 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
           }
           moved |= place.wanted() != place.next();
         });
+    moved |= mustStartOver();
     commit();
-    lag.count();
+    lag.count(sidings.sinceNanos());
     checkedNanos = System.nanoTime();
     report();
   }
 
-  private Map<Sender, String> save(PositionWriter rows, boolean expectRefusals) {
-    Map<Sender, String> refused = saver.save(rows, expectRefusals, this::stayInGroup);
+  /// Waits until there is room for them. Returns false if the batch has to be read again instead.
+  private boolean setLateRowsAside() {
+    advanceSidings();
+    while (!moved && !sidings.isEmpty() && !sidings.add(batch.slices(sidings::at))) {
+      stayInGroup();
+    }
+    consumer.resume(consumer.paused());
+    return !moved;
+  }
+
+  private boolean takeOver(Map<SlotRange, List<Attempt>> late) {
+    return !moved
+        && sidings.takeOver(
+            late,
+            batch.slices(slot -> late.keySet().stream().filter(it -> it.contains(slot)).findAny()));
+  }
+
+  private void advanceSidings() {
+    sidings.advance();
+    moved |= mustStartOver();
+  }
+
+  private boolean mustStartOver() {
+    return places.values().stream().anyMatch(KafkaPlace::mustStartOver);
+  }
+
+  private Stream<Refusal> refusals() {
+    return places.values().stream().flatMap(KafkaPlace::refusals);
+  }
+
+  private Map<Sender, String> save(
+      PositionWriter rows,
+      boolean expectRefusals,
+      Predicate<Map<SlotRange, List<Attempt>>> takesOver) {
+    Map<Sender, String> refused = saver.save(rows, expectRefusals, this::stayInGroup, takesOver);
     consumer.resume(consumer.paused());
     return refused;
   }
@@ -300,6 +362,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
   private void stayInGroup() {
     requireWanted.run();
     standForStranded();
+    advanceSidings();
     consumer.pause(consumer.assignment());
     moved |= !poll(Duration.ofMillis(20), false).nextOffsets().isEmpty();
   }
@@ -313,7 +376,8 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   /// What is to be done now and then, between batches.
   private void lookRound() {
-    lag.count();
+    advanceSidings();
+    lag.count(sidings.sinceNanos());
     if (isRetryDue()) {
       retryRefused();
       retriedNanos = System.nanoTime();
@@ -346,12 +410,17 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     saver.strandings().review();
     List<KafkaPlace> tried = List.copyOf(places.values());
     var rows = new PositionWriter(256);
-    for (Refusal refusal : tried.stream().flatMap(KafkaPlace::refusals).toList()) {
+    Set<Sender> refused = new HashSet<>();
+    for (Refusal refusal : refusals().toList()) {
       for (PositionCursor row = refusal.row().cursor(); row.next(); ) {
-        rows.add(row);
+        if (sidings.at(row.slot()).isPresent()) {
+          refused.add(Sender.of(row));
+        } else {
+          rows.add(row);
+        }
       }
     }
-    Set<Sender> refused = save(rows, true).keySet();
+    refused.addAll(save(rows, true, _ -> false).keySet());
     for (KafkaPlace place : tried) {
       place.retried(refused, slot -> saver.strandings().at(slot).isPresent());
       moved |= place.wanted() != place.next();
@@ -363,7 +432,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     moved = false;
     places.forEach(
         (partition, place) -> {
-          place.lookedUpTo(place.wanted());
+          place.startOver();
           if (positions.getOrDefault(partition, -1L) != place.wanted()) {
             seek(partition, place.toSeek());
           }
@@ -372,6 +441,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
 
   private void commit() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    places.values().forEach(place -> place.setAside(sidings.owedBy(place)));
     places.forEach(
         (partition, place) -> place.toCommit().ifPresent(at -> offsets.put(partition, at)));
     if (offsets.isEmpty()) {
@@ -404,7 +474,7 @@ final class KafkaSession implements ConsumerRebalanceListener, AutoCloseable {
     } else if (!topic.leaderless().isEmpty()) {
       progress.reading("no broker leads the partitions " + topic.leaderless());
     } else {
-      Optional<Refusal> any = places.values().stream().flatMap(KafkaPlace::refusals).findAny();
+      Optional<Refusal> any = refusals().findAny();
       progress.reading(any.map(one -> "positions wait in the topic: " + one.reason()).orElse(null));
     }
   }

@@ -41,6 +41,15 @@ final class KafkaStrandings {
     return shards.computeIfAbsent(slots, _ -> trial(row)).stranded();
   }
 
+  /// See [Cluster#isStranded]. The answer changes nothing here.
+  CompletableFuture<Boolean> tryElsewhere(PositionWriter row) {
+    return cluster.isStranded(row);
+  }
+
+  SlotRange shardAt(int slot) {
+    return cluster.shardAt(slot);
+  }
+
   /// Forgets the shards that some node has saved to, and tries the others again. Does not wait.
   void review() {
     shards.values().removeIf(trial -> !trial.stranded().getNow(true));

@@ -63,6 +63,13 @@ record KafkaWaiting(List<Span> spans) {
     return new KafkaWaiting(all);
   }
 
+  /// The same, where any record from `from` on may wait too. None at or after `to` does.
+  KafkaWaiting withDoubt(long from, long to) {
+    List<Span> all = new ArrayList<>(without(from, Long.MAX_VALUE).spans());
+    all.add(new Span(from, to, Long.MAX_VALUE, leastCount(from, to)));
+    return new KafkaWaiting(all);
+  }
+
   private static void append(List<Span> all, Span span) {
     Span last = all.isEmpty() ? null : all.getLast();
     if (last != null
