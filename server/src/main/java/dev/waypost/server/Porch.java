@@ -1,5 +1,6 @@
 package dev.waypost.server;
 
+import dev.waypost.cluster.limit.SocketRoom;
 import dev.waypost.cluster.peer.Address;
 import dev.waypost.server.http.Routes;
 import io.vertx.core.Deployable;
@@ -37,7 +38,7 @@ public final class Porch implements AutoCloseable {
 
   private Porch(Address listen, ServerOptions options) {
     this.listen = listen;
-    binding = new Listeners.Binding(listen.host(), listen.port(), options.tls());
+    binding = new Listeners.Binding(listen.host(), listen.port(), options.tls(), SocketRoom.HERE);
   }
 
   /// Until a [Server] starts on it, `/healthz` gets a 200 and all else a 503.

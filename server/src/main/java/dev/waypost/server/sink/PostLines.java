@@ -3,6 +3,7 @@ package dev.waypost.server.sink;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.waypost.cluster.limit.SocketRoom;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.security.NoSuchAlgorithmException;
 import java.util.Map;
 import java.util.Set;
@@ -98,6 +100,12 @@ final class PostLines implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    if (!SocketRoom.HERE.admit(SocketRoom.Kind.WEBHOOK, channel)) {
+                      ready.completeExceptionally(
+                          new IOException("this node has too many connections open"));
+                      var _ = channel.close();
+                      return;
+                    }
                     equip(channel, endpoint, pool);
                   }
                 })
