@@ -139,7 +139,7 @@ final class Coordinator {
     }
   }
 
-  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly.
+  /// Only positions show a node's speed. An import of zones loads nodes unevenly.
   private void measureSlowness(ControlView view, long nowNanos, boolean overloaded) {
     if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
       return;
@@ -149,8 +149,7 @@ final class Coordinator {
     Map<NodeId, NodeReport> reports = census.reports();
     long before = loggedBytes;
     loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
-    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()
-        && view.placements().stream().allMatch(GroupPlacement::isSettled)) {
+    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()) {
       Slowness.revise(view, reports, overloaded, change);
       if (!overloaded && change.isEmpty() && nowNanos - revisedNanos > Slowness.GRUDGE.toNanos()) {
         Slowness.forgive(view, reports, change);

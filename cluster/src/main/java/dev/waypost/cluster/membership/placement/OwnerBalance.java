@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// Evens out the time that owning shards takes on each node, by reordering replicas and moving no
 /// data. Nodes of the same [Slowness] end within one shard of each other.
@@ -41,13 +42,24 @@ final class OwnerBalance {
   }
 
   static void evenOut(ControlView view, Layout layout, List<NodeId> nodes) {
-    OwnerBalance balance = new OwnerBalance(view, layout, nodes);
-    double least = nodes.stream().mapToDouble(balance::timeAsTaker).min().orElse(0);
+    new OwnerBalance(view, layout, nodes).relieveAll(nodes, _ -> true);
+  }
+
+  /// Evening out waits for moves and splits, which change the counts. A round of splits can last
+  /// for minutes, and a slow node must not keep its shards so long.
+  static void relieveSlow(ControlView view, Layout layout, List<NodeId> nodes) {
+    if (nodes.stream().anyMatch(node -> Slowness.of(view, node) > 1)) {
+      new OwnerBalance(view, layout, nodes).relieveAll(nodes, node -> Slowness.of(view, node) > 1);
+    }
+  }
+
+  private void relieveAll(List<NodeId> nodes, Predicate<NodeId> counts) {
+    double least = nodes.stream().mapToDouble(this::timeAsTaker).min().orElse(0);
     nodes.stream()
-        .sorted(Comparator.comparingDouble(balance::time).reversed())
-        .filter(node -> balance.time(node) >= least)
+        .sorted(Comparator.comparingDouble(this::time).reversed())
+        .filter(node -> counts.test(node) && time(node) >= least)
         .toList()
-        .forEach(balance::relieve);
+        .forEach(this::relieve);
   }
 
   private void relieve(NodeId busy) {
@@ -63,7 +75,7 @@ final class OwnerBalance {
       }
       for (GroupPlacement shard : ownedBy(node)) {
         for (NodeId replica : shard.replicas()) {
-          if (owned.containsKey(replica) && seen.add(replica)) {
+          if (shard.isSettled() && owned.containsKey(replica) && seen.add(replica)) {
             reachedBy.put(replica, shard);
             frontier.add(replica);
           }
@@ -84,7 +96,7 @@ final class OwnerBalance {
 
   private List<GroupPlacement> ownedBy(NodeId node) {
     return layout.shardsOn(node).stream()
-        .filter(shard -> shard.isSettled() && shard.replicas().getFirst().equals(node))
+        .filter(shard -> shard.replicas().getFirst().equals(node))
         .toList();
   }
 

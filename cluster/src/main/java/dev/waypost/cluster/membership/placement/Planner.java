@@ -101,6 +101,9 @@ public final class Planner {
       } else if (planner.layout.busy() == 0) {
         OwnerBalance.evenOut(view, planner.layout, planner.working);
       }
+      if (planner.layout.changes().isEmpty()) {
+        OwnerBalance.relieveSlow(view, planner.layout, planner.working);
+      }
     }
     return planner.layout.changes();
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
+import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
@@ -76,6 +77,35 @@ public final class Slowness {
       ControlView view, Map<NodeId, NodeReport> all, boolean overloaded, Change change) {
     Map<NodeId, NodeReport> reports = new HashMap<>(all);
     reports.values().removeIf(report -> report.uptimeMillis() < STARTING.toMillis());
+    if (!noteStarved(view, reports, change) && isSettled(view)) {
+      weighLoads(view, reports, overloaded, change);
+    }
+  }
+
+  /// Moves and splits load nodes unevenly.
+  private static boolean isSettled(ControlView view) {
+    return view.placements().stream().allMatch(GroupPlacement::isSettled);
+  }
+
+  /// What a host takes from a machine is no work of the node's, so it counts in a cold start, a
+  /// split or an overload too. Returns whether it has raised a figure.
+  private static boolean noteStarved(
+      ControlView view, Map<NodeId, NodeReport> reports, Change change) {
+    double usual = reports.isEmpty() ? 0 : median(reports.values(), NodeReport::stolenShare);
+    boolean raised = false;
+    for (var each : reports.entrySet()) {
+      NodeReport report = each.getValue();
+      double shown = Math.min(MOST, (1 - usual) / (1 - report.stolenShare()));
+      if (report.cpuLoad() >= SHORT_OF_TIME && shown >= LEAST_STEP * of(view, each.getKey())) {
+        change.put(TABLE, each.getKey().text(), shown);
+        raised = true;
+      }
+    }
+    return raised;
+  }
+
+  private static void weighLoads(
+      ControlView view, Map<NodeId, NodeReport> reports, boolean overloaded, Change change) {
     Set<NodeId> late = lateAmong(view, reports);
     DoubleSummaryStatistics loads =
         reports.values().stream().mapToDouble(NodeReport::cpuLoad).summaryStatistics();
@@ -107,7 +137,10 @@ public final class Slowness {
   /// Lowers the figures of the nodes that have time to spare and are no longer that slow. It is for
   /// every [#GRUDGE], since a node that was late for no visible cause may be so again.
   public static void forgive(ControlView view, Map<NodeId, NodeReport> reports, Change change) {
-    double median = reports.isEmpty() ? 0 : median(reports.values(), each -> cost(view, each));
+    if (reports.isEmpty() || !isSettled(view)) {
+      return;
+    }
+    double median = median(reports.values(), each -> cost(view, each));
     reports.forEach(
         (node, report) -> {
           double shown = median == 0 ? 1 : Math.max(1, cost(view, report) / median);

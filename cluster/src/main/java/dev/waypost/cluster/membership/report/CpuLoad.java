@@ -21,7 +21,7 @@ public final class CpuLoad {
   public static final CpuLoad MACHINE = new CpuLoad();
 
   /// The kernel's counts for some processors since it started.
-  record Ticks(long idle, long all) {
+  record Ticks(long idle, long stolen, long all) {
     /// @param status the lines of `/proc/self/status`
     /// @param stat those of `/proc/stat`
     static Ticks of(List<String> status, List<String> stat) {
@@ -32,6 +32,7 @@ public final class CpuLoad {
           .map(range -> Arrays.stream(range.split("-", -1)).mapToInt(Integer::parseInt).toArray())
           .forEach(ends -> allowed.set(ends[0], ends[ends.length - 1] + 1));
       long idle = 0;
+      long stolen = 0;
       long all = 0;
       for (String line : stat) {
         if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
@@ -43,11 +44,18 @@ public final class CpuLoad {
                   .toArray();
           if (allowed.get((int) counts[0])) {
             idle += counts[4] + counts[5];
+            stolen += counts[8];
             all += Arrays.stream(counts).skip(1).sum();
           }
         }
       }
-      return new Ticks(idle, all);
+      return new Ticks(idle, stolen, all);
+    }
+
+    /// Of the time for which the processors have had work since then.
+    double stolenShareSince(Ticks before) {
+      long wanted = all - idle - (before.all - before.idle);
+      return wanted <= 0 ? 0 : Math.clamp((double) (stolen - before.stolen) / wanted, 0, 1);
     }
   }
 
@@ -59,6 +67,7 @@ public final class CpuLoad {
   private Ticks ticks = readTicks();
   private double latest;
   private double load;
+  private double stolenShare;
 
   private CpuLoad() {}
 
@@ -72,6 +81,13 @@ public final class CpuLoad {
   public synchronized double latest() {
     sample();
     return latest;
+  }
+
+  /// How much of the time that those processors wanted a virtual machine's host has kept from them,
+  /// over the last few seconds.
+  public synchronized double stolenShare() {
+    sample();
+    return stolenShare;
   }
 
   private void sample() {
@@ -92,7 +108,9 @@ public final class CpuLoad {
     double ofQuota =
         (double) usedNanos / sinceNanos / Math.min(system.getAvailableProcessors(), quota);
     latest = Math.clamp(Math.max(ofProcessors, ofQuota), 0, 1);
-    load = latest + (load - latest) * Math.exp(-(double) sinceNanos / MEMORY.toNanos());
+    double kept = Math.exp(-(double) sinceNanos / MEMORY.toNanos());
+    load = latest + (load - latest) * kept;
+    stolenShare = stolenShare * kept + ticks.stolenShareSince(before) * (1 - kept);
   }
 
   /// The cores' worth of time that a container may use. Java rounds that up to whole processors.
@@ -118,7 +136,7 @@ public final class CpuLoad {
           Files.readAllLines(Path.of("/proc/self/status")),
           Files.readAllLines(Path.of("/proc/stat")));
     } catch (IOException | RuntimeException _) {
-      return new Ticks(0, 0);
+      return new Ticks(0, 0, 0);
     }
   }
 }

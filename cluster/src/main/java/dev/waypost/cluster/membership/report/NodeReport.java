@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param diskReserveBytes 0 from release 0.6.0
 /// @param diskFull it has less than its reserve free, so its shards are sent no entries
 /// @param cpuLoad see [CpuLoad]
+/// @param stolenShare see [CpuLoad#stolenShare]; 0 from release 0.6.0
 /// @param loggedBytes all that its shards have logged while it owned them
 /// @param stopped the replicas on its disk that are not running
 /// @param missedHalves see [Splitter#missedHalves]
@@ -43,6 +44,7 @@ public record NodeReport(
     long diskReserveBytes,
     boolean diskFull,
     double cpuLoad,
+    double stolenShare,
     long loggedBytes,
     List<Replica> replicas,
     List<String> stopped,

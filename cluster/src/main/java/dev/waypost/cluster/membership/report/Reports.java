@@ -189,6 +189,7 @@ public final class Reports {
         disk.reserveBytes(),
         disk.isFull(),
         CpuLoad.MACHINE.get(),
+        CpuLoad.MACHINE.stolenShare(),
         raft.groups().stream()
             .filter(group -> GroupPlacement.isShard(group.name()))
             .mapToLong(RaftGroup::submittedBytes)

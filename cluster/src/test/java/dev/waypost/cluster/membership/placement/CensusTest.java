@@ -22,8 +22,8 @@ class CensusTest {
   private static final Address ANYWHERE = new Address("host", 1);
   private static final NodeReport REPORT =
       new NodeReport(
-          ANYWHERE, "", 0, 0, false, false, 0, 0, 0, false, 0, 0, List.of(), List.of(), List.of(),
-          false, Set.of(), false, false, Map.of(), null);
+          ANYWHERE, "", 0, 0, false, false, 0, 0, 0, false, 0, 0, 0, List.of(), List.of(),
+          List.of(), false, Set.of(), false, false, Map.of(), null);
 
   private final Set<NodeId> down = new HashSet<>();
   private final Census census =
@@ -53,6 +53,7 @@ class CensusTest {
             0,
             0,
             false,
+            0,
             0,
             0,
             List.of(idle),
@@ -86,6 +87,7 @@ class CensusTest {
             0,
             0,
             false,
+            0,
             0,
             0,
             List.of(),

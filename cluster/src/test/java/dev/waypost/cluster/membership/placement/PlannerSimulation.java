@@ -95,10 +95,9 @@ final class PlannerSimulation {
 
   /// Returns whether there was anything to do.
   boolean round() {
-    Change change = new Change();
-    Planner.plan(view, health.withDevices(devices), Planner.Scope.BALANCE)
-        .forEach(next -> change.put(GroupPlacement.TABLE, next.group(), next));
-    commit(change);
+    List<GroupPlacement> plan =
+        Planner.plan(view, health.withDevices(devices), Planner.Scope.BALANCE);
+    order(plan);
     List<GroupPlacement> busy = view.placements().stream().filter(p -> !p.isSettled()).toList();
     mostAtOnce = Math.max(mostAtOnce, busy.size());
     Change done = new Change();
@@ -109,7 +108,13 @@ final class PlannerSimulation {
     }
     commit(done);
     rounds++;
-    return !change.isEmpty() || !busy.isEmpty();
+    return !plan.isEmpty() || !busy.isEmpty();
+  }
+
+  void order(List<GroupPlacement> plan) {
+    Change change = new Change();
+    plan.forEach(next -> change.put(GroupPlacement.TABLE, next.group(), next));
+    commit(change);
   }
 
   PlannerSimulation settle() {
@@ -153,6 +158,11 @@ final class PlannerSimulation {
 
   static NodeReport report(
       Member member, boolean late, double load, List<NodeReport.Replica> replicas) {
+    return report(member, late, load, 0, replicas);
+  }
+
+  static NodeReport report(
+      Member member, boolean late, double load, double stolen, List<NodeReport.Replica> replicas) {
     return new NodeReport(
         member.address(),
         "",
@@ -165,6 +175,7 @@ final class PlannerSimulation {
         0,
         false,
         load,
+        stolen,
         0,
         replicas,
         List.of(),
@@ -225,7 +236,7 @@ final class PlannerSimulation {
     return placement.target().stream().filter(n -> !placement.replicas().contains(n)).toList();
   }
 
-  private PlannerSimulation commit(Change change) {
+  PlannerSimulation commit(Change change) {
     view = view.with(change).orElseThrow();
     return this;
   }

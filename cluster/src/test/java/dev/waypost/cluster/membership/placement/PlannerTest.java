@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Member;
+import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
 import dev.waypost.model.SlotRange;
 import java.util.HashMap;
@@ -127,6 +129,36 @@ class PlannerTest {
         .hasSize(48)
         .filteredOn(shard -> shard.replicas().getFirst().equals(slow))
         .hasSizeLessThan(2);
+  }
+
+  @Test
+  void aMachineThatItsHostStarvesGivesItsShardsUpAmidSplitsAndAnOverload() {
+    PlannerSimulation cluster = new PlannerSimulation(7, 12, i -> "rack " + i % 3).settle();
+    Health crowded = cluster.health.withDevices(40_000_000);
+    cluster.order(Planner.plan(cluster.view, crowded, Planner.Scope.BALANCE).subList(0, 1));
+    GroupPlacement splitting =
+        cluster.view.placements().stream().filter(p -> p.splitAt() != 0).findAny().orElseThrow();
+    Member starved =
+        cluster.members.stream()
+            .filter(member -> !splitting.replicas().contains(member.id()))
+            .findFirst()
+            .orElseThrow();
+    Map<NodeId, NodeReport> reports = new HashMap<>();
+    for (Member member : cluster.members) {
+      double stolen = member.equals(starved) ? 0.55 : 0.1;
+      reports.put(member.id(), PlannerSimulation.report(member, false, 0.9, stolen, List.of()));
+    }
+
+    Change change = new Change();
+    Slowness.revise(cluster.view, reports, true, change);
+    cluster.commit(change);
+    for (int i = 0; i < 3; i++) {
+      cluster.order(Planner.plan(cluster.view, crowded, Planner.Scope.SPREAD));
+    }
+
+    assertThat(cluster.view.placements()).contains(splitting);
+    assertThat(cluster.view.shardMap().all())
+        .noneMatch(shard -> shard.replicas().getFirst().equals(starved.id()));
   }
 
   /// Or the next failure would give it back the shards that it has been relieved of.

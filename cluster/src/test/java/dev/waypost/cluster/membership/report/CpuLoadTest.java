@@ -39,6 +39,13 @@ class CpuLoadTest {
             "cpu10 40 0 0 0 0 0 0 0 0 0",
             "intr 1 2");
 
-    assertThat(CpuLoad.Ticks.of(status, stat)).isEqualTo(new CpuLoad.Ticks(62, 120));
+    assertThat(CpuLoad.Ticks.of(status, stat)).isEqualTo(new CpuLoad.Ticks(62, 3, 120));
+  }
+
+  @Test
+  void whatIsStolenCountsAgainstTheTimeThatWasWanted() {
+    var before = new CpuLoad.Ticks(10, 10, 100);
+    assertThat(new CpuLoad.Ticks(30, 50, 200).stolenShareSince(before)).isEqualTo(0.5);
+    assertThat(before.stolenShareSince(before)).isZero();
   }
 }

@@ -237,6 +237,7 @@ class SurveyTest {
         full,
         0,
         0,
+        0,
         replicas,
         List.of(),
         List.of(),
