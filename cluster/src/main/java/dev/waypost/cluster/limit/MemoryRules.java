@@ -3,6 +3,7 @@ package dev.waypost.cluster.limit;
 import dev.waypost.cluster.limit.LimitVerdict.Action;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.HeapPlan;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -23,6 +24,10 @@ public final class MemoryRules {
     }
   }
 
+  /// After a failover, the standbys that made way count as live until the collector has been round
+  /// twice. The refusal of new devices and job zones reaches every operator, so it waits for that.
+  public static final Duration PASSING = Duration.ofSeconds(30);
+
   /// The part of the budget that is kept from new devices, for the positions of known ones.
   private static final double KEPT_BACK = 0.1;
 
@@ -37,13 +42,16 @@ public final class MemoryRules {
 
   private final HeapPlan heap;
   private final Map<String, Holding> holdings;
+  private final long liveBytes;
   private final double budgetBytes;
   private final double lastingBytes;
   private final double mostWaitingBytes;
   private final double mostAddedBytes;
 
   /// @param holdings small operators may be summed under [Tick#EVERYONE]
-  public MemoryRules(HeapPlan heap, Map<String, Holding> holdings) {
+  /// @param leastLiveBytes the least that was live within [#PASSING]
+  public MemoryRules(HeapPlan heap, Map<String, Holding> holdings, long leastLiveBytes) {
+    liveBytes = heap.isAt(HeapPlan.Mark.FULL) ? heap.liveBytes() : leastLiveBytes;
     this.heap = heap;
     this.holdings = holdings;
     budgetBytes = heap.stayingBytes();
@@ -68,7 +76,7 @@ public final class MemoryRules {
       long easy = heap.bytes(HeapPlan.Mark.EASY);
       return Math.max(
           lastingBytes / ((1 - KEPT_BACK) * budgetBytes),
-          (double) (heap.liveBytes() - easy) / (heap.bytes(HeapPlan.Mark.TIGHT) - easy));
+          (double) (liveBytes - easy) / (heap.bytes(HeapPlan.Mark.TIGHT) - easy));
     }
     Holding own = holdings.getOrDefault(operator, new Holding(0, 0, 0));
     double spare = Math.max(budgetBytes - lastingBytes, KEPT_BACK * budgetBytes);

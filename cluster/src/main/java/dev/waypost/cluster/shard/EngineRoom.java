@@ -3,6 +3,7 @@ package dev.waypost.cluster.shard;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import dev.waypost.cluster.limit.RecentRange;
 import dev.waypost.model.HeapPlan;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,6 +70,9 @@ public final class EngineRoom {
   /// The bytes of each engine that was evicted lately.
   private final Map<String, Long> evicted = new HashMap<>();
 
+  /// What is live besides the engines.
+  private final RecentRange rest = new RecentRange(SETTLING);
+
   private long evictedNanos;
   private long leasedBytes;
 
@@ -104,8 +108,17 @@ public final class EngineRoom {
         evictedNanos = nowNanos;
       }
     }
-    long forStandbys = evicted.isEmpty() ? spare - heap.stayingBytes() / MARGIN_PARTS : -1;
+    long sure = Math.min(spare, spareHeapBytes(all, mostLiveBytes(all, nowNanos)));
+    long forStandbys = evicted.isEmpty() ? sure - heap.stayingBytes() / MARGIN_PARTS : -1;
     return new Ruling(allow(all, withoutStandbys, forStandbys), leaving);
+  }
+
+  /// The live heap shows an engine only a round of the collector after it was loaded, and the rest
+  /// rises and falls with every checkpoint. So this adds today's engines to the most that the rest
+  /// has lately been.
+  private long mostLiveBytes(List<Tenant> all, long nowNanos) {
+    long loadedBytes = bytesAt(Stage.LOADED, all);
+    return loadedBytes + rest.with(heap.liveBytes() - loadedBytes, nowNanos).getMax();
   }
 
   private static Set<String> allow(List<Tenant> all, long forOthers, long forStandbys) {
@@ -180,7 +193,11 @@ public final class EngineRoom {
 
   private long spareHeapBytes(List<Tenant> all) {
     long freed = evicted.values().stream().mapToLong(Long::longValue).sum();
-    long live = Math.max(heap.liveBytes() - freed, bytesAt(Stage.LOADED, all));
+    return spareHeapBytes(all, heap.liveBytes() - freed);
+  }
+
+  private long spareHeapBytes(List<Tenant> all, long liveBytes) {
+    long live = Math.max(liveBytes, bytesAt(Stage.LOADED, all));
     long captures =
         all.stream().filter(Tenant::captures).mapToLong(each -> captureBytes(each.bytes())).sum();
     return heap.bytes(HeapPlan.Mark.SHORT)

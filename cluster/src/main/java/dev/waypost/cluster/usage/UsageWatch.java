@@ -8,6 +8,7 @@ import dev.waypost.cluster.limit.LiveHeap;
 import dev.waypost.cluster.limit.MemoryBudget;
 import dev.waypost.cluster.limit.MemoryRules;
 import dev.waypost.cluster.limit.OperatorLimits;
+import dev.waypost.cluster.limit.RecentRange;
 import dev.waypost.cluster.limit.Shares;
 import dev.waypost.cluster.peer.Method;
 import dev.waypost.cluster.peer.Peers;
@@ -61,6 +62,7 @@ public final class UsageWatch implements AutoCloseable {
   private final FillGauges fills;
   private final ShardUsages lastHeard = new ShardUsages();
   private final Map<Limit, Supplier<Map<String, Long>>> tracked = new ConcurrentHashMap<>();
+  private final RecentRange live = new RecentRange(MemoryRules.PASSING);
   private final List<Chore> chores;
   private long countedNanos = System.nanoTime();
   private long cpuNanos;
@@ -166,7 +168,8 @@ public final class UsageWatch implements AutoCloseable {
     Map<String, Usage> here = new HashMap<>(usage.inEngines());
     here.remove(Tick.EVERYONE);
     limits.limited().forEach(name -> here.putIfAbsent(name, Usage.NONE));
-    var memory = new MemoryRules(shards.heap(), usage.chargeTo(shares.memory()));
+    long leastLiveBytes = live.with(shards.heap().liveBytes(), System.nanoTime()).getMin();
+    var memory = new MemoryRules(shards.heap(), usage.chargeTo(shares.memory()), leastLiveBytes);
     judge(here, (double) SlotRange.SLOTS / Math.max(1, usage.loadedSlots()), memory);
   }
 

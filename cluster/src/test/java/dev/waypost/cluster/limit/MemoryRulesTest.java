@@ -89,6 +89,14 @@ class MemoryRulesTest {
     assertThat(on("holder")).isEqualTo(GO_ON);
   }
 
+  @Test
+  void aHeapThatIsTightOnlyInPassingStopsNoNewDevices() {
+    heap.setLiveBytes(heap.bytes(HeapPlan.Mark.TIGHT));
+    assertThat(on("small", heap.bytes(HeapPlan.Mark.SHORT))).isEqualTo(GO_ON);
+    heap.setLiveBytes(heap.bytes(HeapPlan.Mark.FULL));
+    assertThat(new MemoryRules(heap, holdings, 0).verdicts()).isNotEmpty();
+  }
+
   private void spread(int operators, double bare, double remembered, double waiting) {
     for (int i = 0; i < operators; i++) {
       hold("op" + i, bare / operators, remembered / operators, waiting / operators);
@@ -107,7 +115,11 @@ class MemoryRulesTest {
   }
 
   private Action on(String operator) {
-    var rules = new MemoryRules(heap, holdings);
+    return on(operator, heap.liveBytes());
+  }
+
+  private Action on(String operator, long leastLiveBytes) {
+    var rules = new MemoryRules(heap, holdings, leastLiveBytes);
     var verdicts = new Verdicts(new MemoryBudget(heap.heapBytes()));
     verdicts.set(rules.verdicts());
     return verdicts.on(operator).or(rules.lastGuard()).action();

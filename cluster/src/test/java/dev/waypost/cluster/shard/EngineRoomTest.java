@@ -37,6 +37,19 @@ class EngineRoomTest {
   }
 
   @Test
+  void anEngineCountsBeforeTheLiveHeapShowsIt() {
+    tenants.remove("standby");
+    heap.setLiveBytes(heap.heapBytes() / 100 * 60);
+    put("a", Claim.STANDBY, Stage.ASKED);
+    put("b", Claim.STANDBY, Stage.ASKED);
+    assertThat(room.look(0).allowed()).containsExactly("a");
+
+    put("a", Claim.STANDBY, Stage.LOADED);
+    assertThat(room.look(SECONDS.toNanos(2)).allowed()).isEmpty();
+    assertThat(room.look(SECONDS.toNanos(20)).allowed()).containsExactly("b");
+  }
+
+  @Test
   void aStandbyMakesWayBeforeTheEngineOfAnElectedReplicaIsLoaded() {
     put("other", Claim.OWNER, Stage.LOADED);
     assertThat(room.look(0).evicted()).isEmpty();
