@@ -44,6 +44,8 @@ final class Applier extends BaseStateMachine {
   private volatile RaftConfigurationProto membership;
   private volatile List<Voter> members;
   private long handedOverNanos = System.nanoTime() - BETWEEN_HAND_OVERS.toNanos();
+  private long handedOverTerm;
+  private CompletableFuture<Void> handOver = completedFuture(null);
 
   Applier(Replica replica, @Nullable Header checkpoint, LogEntryProto membership)
       throws IOException {
@@ -138,11 +140,14 @@ final class Applier extends BaseStateMachine {
     List<Follower> current =
         replica.followers().stream().filter(each -> each.matchIndex() >= first.getIndex()).toList();
     Voter successor = replica.machine().successor(current).orElse(null);
-    if (successor == null || System.nanoTime() - handedOverNanos < BETWEEN_HAND_OVERS.toNanos()) {
+    if (successor == null
+        || (first.getTerm() == handedOverTerm && !handOver.isDone())
+        || System.nanoTime() - handedOverNanos < BETWEEN_HAND_OVERS.toNanos()) {
       return false;
     }
     handedOverNanos = System.nanoTime();
-    var _ =
+    handedOverTerm = first.getTerm();
+    handOver =
         replica
             .membership()
             .handOver(successor)

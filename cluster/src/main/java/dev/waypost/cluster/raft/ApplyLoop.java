@@ -41,7 +41,7 @@ final class ApplyLoop {
   private static final Duration WAKEFUL = Duration.ofSeconds(10);
 
   /// So often, a leader that is still replaying asks whether a follower would serve sooner.
-  private static final Duration BETWEEN_SECOND_THOUGHTS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_SECOND_THOUGHTS = Duration.ofMillis(250);
 
   /// A leader serves once it has applied the entry at `index`.
   private record Takeover(long term, long index, long startNanos) {}
@@ -64,6 +64,7 @@ final class ApplyLoop {
   private volatile long wakefulUntilNanos = System.nanoTime();
   private volatile boolean stopping;
   private volatile boolean lacksSequel;
+  private long reconsideredNanos = System.nanoTime();
 
   /// Held while the machine changes or is captured, and to change the fields below.
   private final ReentrantLock applying = new ReentrantLock(true);
@@ -71,8 +72,7 @@ final class ApplyLoop {
   private volatile Header state;
   private volatile boolean loaded;
   private volatile CompletableFuture<Void> writing = completedFuture(null);
-  private @Nullable Takeover served;
-  private long reconsideredNanos = System.nanoTime();
+  private volatile @Nullable Takeover served;
   private long entriesSince;
   private long bytesSince;
 
@@ -273,7 +273,11 @@ final class ApplyLoop {
 
   private boolean leads() {
     Takeover last = takeover;
-    return last != null && last.term() == replica.term() && replica.division().getInfo().isLeader();
+    return last != null && leadsIn(last.term());
+  }
+
+  private boolean leadsIn(long term) {
+    return term == replica.term() && replica.division().getInfo().isLeader();
   }
 
   private void stayAwake() {
@@ -446,17 +450,28 @@ final class ApplyLoop {
     writing = CompletableFuture.allOf(writing, CompletableFuture.runAsync(task, this::startWriter));
   }
 
+  /// Called often, by one thread. Never blocks. It is not left to the thread that applies, since
+  /// that may be loading for seconds.
+  void reconsiderLeading() {
+    Takeover pending = takeover;
+    long now = System.nanoTime();
+    if (pending != null
+        && isOpen(pending)
+        && (!loaded || indexOf(state) < pending.index())
+        && Math.min(now - pending.startNanos(), now - reconsideredNanos)
+            > BETWEEN_SECOND_THOUGHTS.toNanos()) {
+      reconsideredNanos = now;
+      var _ = replica.applier().handsOver(TermIndex.valueOf(pending.term(), pending.index()));
+    }
+  }
+
+  private boolean isOpen(Takeover pending) {
+    return !pending.equals(served) && leadsIn(pending.term());
+  }
+
   private void serveIfReady() {
     Takeover pending = takeover;
-    if (pending == null || pending.equals(served) || !leads()) {
-      return;
-    }
-    if (indexOf(state) < pending.index()) {
-      if (System.nanoTime() - Math.max(pending.startNanos(), reconsideredNanos)
-          > BETWEEN_SECOND_THOUGHTS.toNanos()) {
-        reconsideredNanos = System.nanoTime();
-        var _ = replica.applier().handsOver(TermIndex.valueOf(pending.term(), pending.index()));
-      }
+    if (pending == null || !isOpen(pending) || indexOf(state) < pending.index()) {
       return;
     }
     served = pending;

@@ -445,6 +445,7 @@ final class Replica {
     leaderWatch.check();
     stallWatch.check();
     diskWatch.check();
+    loop().reconsiderLeading();
   }
 
   DiskWatch diskWatch() {

@@ -309,6 +309,44 @@ class RaftGroupTest {
   }
 
   @Test
+  void anElectedReplicaHandsOverWhileItIsStillLoading() {
+    NodeId ready = group.leader();
+    NodeId keeper = ready.equals(A) ? B : A;
+    group.assertComplete(A, B, C);
+    group.node(keeper).group().checkpoint().join();
+    var loading = new CompletableFuture<Void>();
+    var loaded = new CompletableFuture<Void>();
+    TestGroup.Lines machine = group.node(keeper).machine();
+    machine.pace = Machine.Pace.UNLOADED;
+    machine.onResume =
+        () -> {
+          loading.complete(null);
+          loaded.join();
+        };
+    Replica before = group.node(keeper).group().running();
+    group.node(keeper).group().restart(new IOException("to drop its state"));
+    await().until(group.node(keeper).group()::running, now -> now != null && !now.equals(before));
+    try {
+      await()
+          .ignoreExceptions()
+          .until(
+              () -> {
+                Replica leader = group.node(group.leader()).group().running();
+                leader.membership().handOver(Voter.founder(keeper)).join();
+                return true;
+              });
+      loading.join();
+      long term = group.node(keeper).group().term();
+
+      machine.successor = Optional.of(ready);
+
+      await().until(() -> group.node(ready).group().isLeader() && group.node(ready).group().term() > term);
+    } finally {
+      loaded.complete(null);
+    }
+  }
+
+  @Test
   void aFollowerWithAFullDiskIsSentEntriesOnlyWhenItIsNeeded() {
     group.makeLeader(A);
     group.assertComplete(B);

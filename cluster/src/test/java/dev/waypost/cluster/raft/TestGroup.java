@@ -54,6 +54,8 @@ final class TestGroup implements AutoCloseable {
     volatile long ledTerm;
     volatile Optional<Capture> ending = Optional.empty();
     volatile Runnable onRestore = () -> {};
+    volatile Runnable onResume = () -> {};
+    volatile Optional<NodeId> successor = Optional.empty();
     volatile boolean checkpointsEachEntry;
     volatile boolean refusesCheckpoints;
     final List<Long> refusedNanos = new CopyOnWriteArrayList<>();
@@ -121,6 +123,19 @@ final class TestGroup implements AutoCloseable {
                 .lines()
                 .toList());
       }
+    }
+
+    @Override
+    public void resume(InputStream checkpoint) {
+      onResume.run();
+    }
+
+    @Override
+    public Optional<Voter> successor(List<Follower> followers) {
+      return followers.stream()
+          .map(Follower::voter)
+          .filter(voter -> successor.equals(Optional.of(voter.node())))
+          .findAny();
     }
 
     /// A retried entry is logged twice, and counts once.
