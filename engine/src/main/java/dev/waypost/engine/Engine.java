@@ -149,18 +149,12 @@ public final class Engine implements CurrentEngine {
   @Override
   public Engine moveTo(ZoneCatalog next, Survivors survivors) throws IOException {
     new CatalogChange(pipeline, survivors).renumber();
-    Engine moved = part(next, SlotRange.ALL);
+    var moved = new Engine(next, world.spill);
+    Snapshot.move(pipeline, moved.pipeline);
     for (Counter counter : Counter.values()) {
       moved.world.count(counter, counter.isGauge() ? 0 : count(counter));
     }
     return moved;
-  }
-
-  /// What [#restore] would make of a capture. This one goes on as it was.
-  public Engine part(ZoneCatalog catalog, SlotRange keep) throws IOException {
-    var part = new Engine(catalog, world.spill);
-    Snapshot.copy(pipeline, keep, part.pipeline);
-    return part;
   }
 
   /// The same as [#apply(Tick, PositionBatch, AlertWriter)], for rows that are yet to be decoded.

@@ -36,11 +36,6 @@ final class FlatSnapshot implements Snapshot {
   /// A page's rows and their bytes fit the processor's cache.
   private static final int PAGE_DEVICES = 512;
 
-  @FunctionalInterface
-  private interface Chunks {
-    StateReader next() throws IOException;
-  }
-
   private final Rules rules;
   private final Tape pages;
   private final Chunk shared;
@@ -87,27 +82,28 @@ final class FlatSnapshot implements Snapshot {
     pages.release();
   }
 
-  /// See [Snapshot#copy].
-  static void copy(Pipeline from, SlotRange keep, Pipeline to) throws IOException {
+  /// See [Snapshot#move]. The rows stay where they are, and only their parts are written and read.
+  static void move(Pipeline from, Pipeline to) {
     to.world.rules = from.world.rules;
     var writer = new PageWriter(from);
     var state = new SharedState(writer.shared().open(to.world.spill), to);
-    readPages(state, () -> writer.next().open(to.world.spill), keep, to);
+    to.world.rows.takeOver(from.world.rows);
+    to.table.reserve(state.size);
+    var page = new PageReader(state, SlotRange.ALL, to);
+    for (int first = 0; first < state.size; first += PAGE_DEVICES) {
+      page.readParts(writer.nextParts().open(to.world.spill), first);
+    }
+    state.finish(SlotRange.ALL);
   }
 
   static void read(int format, DataInputStream in, SlotRange keep, Pipeline pipeline)
       throws IOException {
     UnknownFormatException.unlessEqual("an engine's state", format, FORMAT);
     pipeline.world.rules = Rules.of(in.readUnsignedByte());
-    Chunks chunks = () -> Chunk.read(in, pipeline.world.spill);
-    readPages(new SharedState(chunks.next(), pipeline), chunks, keep, pipeline);
-  }
-
-  private static void readPages(SharedState state, Chunks chunks, SlotRange keep, Pipeline pipeline)
-      throws IOException {
+    var state = new SharedState(Chunk.read(in, pipeline.world.spill), pipeline).withRoom();
     var page = new PageReader(state, keep, pipeline);
     for (int first = 0; first < state.size; first += PAGE_DEVICES) {
-      page.read(chunks.next(), first, Math.min(state.size, first + PAGE_DEVICES));
+      page.read(Chunk.read(in, pipeline.world.spill), first);
     }
     state.finish(keep);
   }
@@ -139,13 +135,27 @@ final class FlatSnapshot implements Snapshot {
     }
 
     StateWriter next() {
-      int end = Math.min(pipeline.table.size(), first + PAGE_DEVICES);
-      out.clear();
-      device.rows.touchParts(first, end);
+      int end = beginPage();
       while (first < end) {
         writeBlock(Math.min(end - first, RowCodec.BLOCK_ROWS));
       }
       return out;
+    }
+
+    /// The next page without its rows and ids.
+    StateWriter nextParts() {
+      int end = beginPage();
+      while (first < end) {
+        Part.writeAll(device.moveTo(first++), out);
+      }
+      return out;
+    }
+
+    private int beginPage() {
+      int end = Math.min(pipeline.table.size(), first + PAGE_DEVICES);
+      out.clear();
+      device.rows.touchParts(first, end);
+      return end;
     }
 
     private void writeBlock(int count) {
@@ -164,6 +174,7 @@ final class FlatSnapshot implements Snapshot {
     private final Pipeline pipeline;
     private final Device device;
     private final RowCodec codec = new RowCodec();
+    private final byte[] inlineKey = new byte[InlineKey.BYTES];
     private final int[] numbers = new int[PAGE_DEVICES];
     private final long[] tableHashes = new long[PAGE_DEVICES];
 
@@ -174,7 +185,8 @@ final class FlatSnapshot implements Snapshot {
       device = new Device(pipeline.world);
     }
 
-    void read(StateReader in, int first, int end) {
+    void read(StateReader in, int first) {
+      int end = Math.min(state.size, first + PAGE_DEVICES);
       boolean keepsAll = keep.equals(SlotRange.ALL);
       int kept = 0;
       for (int number = first; number < end; number++) {
@@ -187,6 +199,22 @@ final class FlatSnapshot implements Snapshot {
           device.rows.clear(device.index());
         }
       }
+      keep(kept);
+    }
+
+    /// For a page whose rows are there already, with what they knew of another catalog.
+    void readParts(StateReader in, int first) {
+      int count = Math.min(state.size - first, PAGE_DEVICES);
+      for (int i = 0; i < count; i++) {
+        device.moveTo(first + i).dropClearance();
+        Part.readAll(device, in);
+        numbers[i] = first + i;
+        tableHashes[i] = DeviceKey.tableHash(device.key(inlineKey), 0);
+      }
+      keep(count);
+    }
+
+    private void keep(int kept) {
       pipeline.table.touch(tableHashes, kept);
       for (int i = 0; i < kept; i++) {
         state.keep(numbers[i], tableHashes[i]);

@@ -114,7 +114,7 @@ final class FormerSnapshot implements Snapshot {
     World world = pipeline.world;
     world.rules = rules;
     StateReader head = Chunk.read(in, world.spill);
-    var shared = new SharedState(head, pipeline);
+    var shared = new SharedState(head, pipeline).withRoom();
     Watches watches = Watches.readFrom(head.bytes());
     World page = world.aside();
     page.rows.reserve(PAGE_DEVICES);

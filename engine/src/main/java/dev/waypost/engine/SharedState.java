@@ -68,7 +68,12 @@ final class SharedState {
     pipeline.jobSweep.readFrom(in);
     pipeline.rollCall.readFrom(head);
     world.askers.answered = world.has(Provision.THE_LOG_ALONE_DECIDES) && head.bool();
+  }
+
+  /// Makes room for all the snapshot's devices, and some more.
+  SharedState withRoom() {
     pipeline.table.reserve(size + size / 8);
+    return this;
   }
 
   /// Takes up the device that has been put in the table's next row.

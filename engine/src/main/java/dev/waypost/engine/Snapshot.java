@@ -34,14 +34,14 @@ public sealed interface Snapshot extends ShardEngine.Saved permits FlatSnapshot,
   }
 
   /// Fills a new pipeline as [#read] would from a snapshot of another, but with no whole snapshot
-  /// on the heap.
-  static void copy(Pipeline from, SlotRange keep, Pipeline to) throws IOException {
+  /// on the heap. The other must not be used again.
+  static void move(Pipeline from, Pipeline to) throws IOException {
     if (from.world.has(Provision.STATE_HAS_ONE_FORM)) {
-      FlatSnapshot.copy(from, keep, to);
+      FlatSnapshot.move(from, to);
     } else {
       var state = new SpilledBytes(to.world.spill);
       new FormerSnapshot(from).writeTo(new BufferedOutputStream(state, 256 << 10));
-      read(state.drain(), keep, to);
+      read(state.drain(), SlotRange.ALL, to);
     }
   }
 

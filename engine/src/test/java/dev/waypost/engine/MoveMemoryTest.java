@@ -3,6 +3,7 @@ package dev.waypost.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.waypost.engine.state.DeviceRow;
 import dev.waypost.engine.storage.Spill;
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Tick;
@@ -37,12 +38,17 @@ class MoveMemoryTest {
   }
 
   @Test
-  void anEngineMovesToTheNextCatalogWithNoSnapshotOnTheHeap() throws IOException {
+  void anEngineMovesToTheNextCatalogWithNoSnapshotOnTheHeapAndNoCopyOfItsRows() throws IOException {
     Engine engine = engineWithDevices(Spill.HEAP, Rules.CURRENT);
     Compaction compaction = Compaction.of(zones, Trip.START_MILLIS, Long.MIN_VALUE);
     byte[] saved = Replica.bytes(engine.capture());
     var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    engine.part(zones.catalog(), SlotRange.ALL); // Classes are loaded.
+    // Classes are loaded.
+    var _ =
+        compaction.move(
+            Engine.restore(
+                zones.catalog(), Spill.HEAP, new ByteArrayInputStream(saved), SlotRange.ALL),
+            new AlertWriter());
 
     long before = thread.getCurrentThreadAllocatedBytes();
     Engine.restore(zones.catalog(), Spill.HEAP, new ByteArrayInputStream(saved), SlotRange.ALL);
@@ -51,7 +57,7 @@ class MoveMemoryTest {
     Engine moved = compaction.move(engine, new AlertWriter());
 
     assertThat(thread.getCurrentThreadAllocatedBytes() - before - newEngineBytes)
-        .isLessThan(saved.length / 2);
+        .isLessThan(saved.length / 2 - (long) DEVICES * DeviceRow.WORDS * Long.BYTES);
     assertThat(moved.count(Counter.DEVICES)).isEqualTo(DEVICES);
   }
 

@@ -70,6 +70,12 @@ public final class Rows {
   public void resize(int capacity) {
     int old = Math.min(capacity(), capacity);
     words = Arrays.copyOf(words, PADDING_WORDS + Math.multiplyExact(capacity, DeviceRow.WORDS));
+    longKeys = Arrays.copyOf(longKeys, capacity);
+    Arrays.fill(longKeys, old, capacity, NO_KEY);
+    resizeParts(capacity);
+  }
+
+  private void resizeParts(int capacity) {
     episodes.reserve(capacity);
     extras.reserve(capacity);
     jobs = Arrays.copyOf(jobs, capacity);
@@ -77,8 +83,14 @@ public final class Rows {
     tentatives.reserve(capacity);
     notes.reserve(capacity);
     lonePositions.reserve(capacity);
-    longKeys = Arrays.copyOf(longKeys, capacity);
-    Arrays.fill(longKeys, old, capacity, NO_KEY);
+  }
+
+  /// For rows with no device yet: goes on with another's rows and keys, but none of their parts.
+  public void takeOver(Rows from) {
+    words = from.words;
+    longKeys = from.longKeys;
+    hasLongKeys = from.hasLongKeys;
+    resizeParts(capacity());
   }
 
   /// Gives a device the state of another, with which it then shares objects, and no clearance.
