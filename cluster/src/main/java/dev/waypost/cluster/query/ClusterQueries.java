@@ -158,8 +158,7 @@ public final class ClusterQueries {
   }
 
   private static EditStatus editStatus(Shard shard, @Nullable String operator, long version) {
-    var census = shard.withEngine(engine -> engine.queries().edit(operator, version));
-    return Scans.inSlices(shard, census::advance);
+    return Scans.look(shard, engine -> engine.edit(operator, version));
   }
 
   /// Up to `limit` saved positions, as rows for a `PositionCursor`. Each device's come in the order

@@ -38,9 +38,7 @@ public final class Nearest {
   }
 
   private static Answer answer(Shard shard, Question q) {
-    var scan =
-        shard.withEngine(
-            engine -> engine.queries().scanNearest(q.operator, q.lonE7, q.latE7, q.limit));
-    return new Answer(Scans.inSlices(shard, scan::advance));
+    return new Answer(
+        Scans.look(shard, engine -> engine.scanNearest(q.operator, q.lonE7, q.latE7, q.limit)));
   }
 }

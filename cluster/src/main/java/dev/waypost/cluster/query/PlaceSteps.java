@@ -45,11 +45,10 @@ final class PlaceSteps {
     for (boolean more = true; more && places.size() < question.limit(); ) {
       var range = new DeviceScan.Range(operator, question.slotsAt(shard), afterHash);
       int wanted = question.limit() - places.size();
-      var scan =
-          shard.withEngine(engine -> engine.queries().scanBoxes(range, area.boxes(), wanted));
-      List<DeviceScan.Found> found = Scans.inSlices(shard, scan::advance);
+      List<DeviceScan.Found> found =
+          Scans.look(shard, engine -> engine.scanBoxes(range, area.boxes(), wanted));
       Iterator<DeviceScan.Found> left = found.iterator();
-      Scans.inSlices(shard, () -> addSome(shard, operator, left, places) ? places : null);
+      Scans.inSlices(shard, _ -> addSome(shard, operator, left, places) ? places : null);
       more = found.size() == wanted;
       afterHash = more ? Long.valueOf(found.getLast().hash()) : null;
     }

@@ -196,13 +196,12 @@ record VisitSteps(MemoryBudget memory) {
     var sought =
         new SoughtEpisodes(zones == null ? _ -> true : zones::mayHave, selection.episode());
     boolean isSearch = selection.zone() == null && (zones != null || selection.episode() != null);
-    var scan =
-        shard.withEngine(
-            engine ->
-                isSearch
-                    ? engine.queries().scanFor(range, sought, wanted)
-                    : engine.queries().scanInside(range, selection.zone(), wanted));
-    return Scans.inSlices(shard, scan::advance);
+    return Scans.look(
+        shard,
+        engine ->
+            isSearch
+                ? engine.scanFor(range, sought, wanted)
+                : engine.scanInside(range, selection.zone(), wanted));
   }
 
   /// Merges in the devices that are in a zone by the record alone.
