@@ -271,10 +271,9 @@ public final class Followers {
     boolean writes = !ordering.isDone() || checkpoints.isOwed();
     turns.note(shard.group(), writes, now);
     if (!writes
-        && (beforeSplit
-            || shipping.savedStamp() <= restartStamp
+        && (shipping.savedStamp() <= restartStamp
             || forHeir
-            || ((checkpoints.isWanted() || trailsFollower(present))
+            || ((beforeSplit || checkpoints.isWanted() || trailsFollower(present))
                 && turns.mayBegin(shard.group(), node.cores().isLiveLate(), now)))) {
       if (forHeir) {
         headStart.onOrdered(progress.stamp(), now);

@@ -489,6 +489,7 @@ public final class ShardMachine implements Machine {
     gauges.setCheckpointBytes(lastCheckpointBytes);
     Shard current = shard;
     return current != null
+        && !splitting.isSettling()
         && checkpoints.isDue(current.isOwner(), entriesSince, bytesSince, lastCheckpointBytes);
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /// positions since as a segment too. For one thread at a time. Times are by [System#nanoTime].
 final class SplitRunUp {
   /// After this, one follower that judges is enough, and the nodes may be late.
-  static final Duration FOR_ALL = Duration.ofSeconds(20);
+  static final Duration FOR_ALL = Duration.ofSeconds(40);
 
   /// A split that waits for ever would be worse than a slow one.
   static final Duration PATIENCE = Duration.ofMinutes(1);

@@ -10,6 +10,7 @@ import dev.waypost.engine.slice.SlicedEngine;
 import dev.waypost.model.SlotRange;
 import dev.waypost.store.SegmentFolder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class Splitting {
   private static final Logger LOG = LoggerFactory.getLogger(Splitting.class);
 
+  /// By then a large shard's other half has an owner, and has caught up.
+  private static final Duration SETTLING = Duration.ofSeconds(2);
+
   private final Surroundings node;
 
   /// By the new shard's first slot. Each completes when its files have been written, or have
@@ -35,6 +39,7 @@ final class Splitting {
   private final Map<Integer, CompletableFuture<Void>> founding = new ConcurrentHashMap<>();
 
   private Machine.@Nullable Sequel sequel;
+  private volatile long settledNanos = System.nanoTime();
 
   Splitting(Surroundings node) {
     this.node = node;
@@ -50,6 +55,7 @@ final class Splitting {
     ShardState state = shard.state();
     SlotRange whole = shard.slots();
     long captureBytes = EngineRoom.captureBytes(shard.footprint().bytes());
+    long settlingNanos = shard.devices() < Shard.LARGE_DEVICES ? 0 : SETTLING.toNanos();
     Voter self = node.raft().storedVoter(shard.group());
     if (!split.founders().contains(self)) {
       var _ = state.splitAt(split.at());
@@ -75,6 +81,7 @@ final class Splitting {
             throw e;
           }
           node.onFounded().accept(GroupPlacement.shardGroup(split.at()), inheritance);
+          settledNanos = System.nanoTime() + settlingNanos;
           founded.complete(null);
           founding.remove(split.at());
           LOG.info(
@@ -88,6 +95,11 @@ final class Splitting {
 
   private static long millisSince(long nanos) {
     return (System.nanoTime() - nanos) / 1_000_000;
+  }
+
+  /// Whether a checkpoint of the old shard would now take the cores and the disk from the new one.
+  boolean isSettling() {
+    return System.nanoTime() - settledNanos < 0;
   }
 
   /// For the thread that applies entries.

@@ -340,7 +340,10 @@ class RaftGroupTest {
 
       machine.successor = Optional.of(ready);
 
-      await().until(() -> group.node(ready).group().isLeader() && group.node(ready).group().term() > term);
+      await()
+          .until(
+              () ->
+                  group.node(ready).group().isLeader() && group.node(ready).group().term() > term);
     } finally {
       loaded.complete(null);
     }
