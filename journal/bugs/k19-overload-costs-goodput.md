@@ -7,3 +7,4 @@
 - **Wrong guesses:** None.
 - **Cost:** None known.
 - **Test:** `SchedulerTest.aFullEntryGoesAloneWhileOtherOwnersKeepTheCoresBusy` and `WaitClockTest.aLateSendersWaitsBeginFromItsOwnBatchesNotFromAnotherOperators`. `OverloadSimulationTest.everyFloodLeavesNineTenthsOfCapacity` and `noFloodDelaysAQuietOperatorByOverASecond` have those two seeds.
+- **Still open:** Real nodes keep a half to three quarters at ten times their capacity. [A profile](../where-a-restart-goes.md#goodput-at-ten-times-the-capacity) puts the loss in the engine's timers and ordering.
