@@ -47,7 +47,7 @@ The times are until the node owns both shards, in runs that took turns on a shar
 The second row was my first fix, and it made things worse. A wait begins from its entry's newest rows, and it then lasts until the clock has got there at its ordinary rate. That node caught up at four times the load, so senders that were a second apart were 4 s apart in their rows.
 Standing is quicker, since it ends when the slowest sender has really got there. So the clock now stands for that part again, and for no more. With senders that catch up at r times their rate, a wait is lengthened by their spread over r, where it was the outage over r.
 
-This node catches up too quickly to show much gain. On slow machines the slowest alert had come 10 to 19 s after the slowest acknowledgement.
+This node catches up too quickly to show much gain. On slow machines the slowest alert had come 12 to 19 s after the slowest acknowledgement.
 
 ## What stands in the way
 
