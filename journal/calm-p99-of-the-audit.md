@@ -66,3 +66,7 @@ So the figure follows the CPU that cold nodes get, and no single stall is left t
 One whole run of the job, beside light work on the same cores, gave 3.76 s and held every promise.
 
 Warming the cluster first would pass, but would be an easier test. A check that binds only while the host takes under a tenth was not built, since four samples are too few to set that bound.
+
+## In 0.7.0
+
+Nothing in [the work on restarts](where-a-restart-goes.md) touches a new cluster's first seconds. One whole run of the job on four cores, on a machine with a load of 90, had a calm p99 of 5.41 s and held every other promise. So the check is still not binding.
