@@ -42,6 +42,7 @@ class LateShardBenchmark {
 
   private static final double SCALE = Double.parseDouble(System.getProperty("scale", "0.05"));
   private static final int GATEWAYS = Integer.getInteger("gateways", 3);
+  private static final String SHARDS = System.getProperty("shards", "6");
   private static final long SEED = Long.getLong("seed", 1);
 
   private static final Duration WARM_UP = Duration.ofSeconds(40);
@@ -57,6 +58,7 @@ class LateShardBenchmark {
       cluster
           .withJavaOptions(
               List.of("-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:0"))
+          .withNodeArguments(_ -> List.of("--initial-shards", SHARDS))
           .start()
           .awaitSettled();
       JsonNode shards = cluster.status().required("shards");

@@ -214,7 +214,10 @@ public final class Feed {
           return readShards(ranges, last, cursor, limit).page();
         }
       }
-      boolean polls = large && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
+      boolean polls =
+          large
+              && failure == null
+              && shards.branches().outlook(operator, cursor, ranges) != Outlook.QUIET;
       room.leave();
       long lookNanos = large || failure != null ? CLOSE_LOOK_NANOS : LOOK_NANOS;
       news =

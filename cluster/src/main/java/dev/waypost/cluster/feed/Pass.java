@@ -172,7 +172,7 @@ final class Pass {
             () -> {},
             CompletableFuture.delayedExecutor(
                 task.waitMicros(), MICROSECONDS, Thread::startVirtualThread))
-        .thenCompose(_ -> shards.tick(run.slots().from(), terms.patience()))
+        .thenCompose(_ -> shards.tick(run.slots().from(), terms))
         .thenCompose(_ -> read.get());
   }
 

@@ -16,12 +16,12 @@ import dev.waypost.store.AlertSignals;
 import dev.waypost.store.ShardHistory;
 import dev.waypost.store.VisitLog;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// Reads one shard's part of the feed from its owner.
@@ -37,7 +37,7 @@ final class ShardFeeds {
     /// With everything that was logged before the call.
     CONFIRMED,
     /// As far as the owner has it, but without asking a shard that [Branches] knows to be quiet
-    /// through the round.
+    /// through the round, or waiting for one of the [Laggards].
     POLLED,
     /// The same, but without asking a shard that a [ShardWatch] knows to be quiet or down.
     WATCHED
@@ -93,6 +93,8 @@ final class ShardFeeds {
   private final ShardPort shards;
   private final AlertSignals signals;
   private final Map<Integer, ShardWatch> watches = new ConcurrentHashMap<>();
+  private final Laggards unread = new Laggards(System::nanoTime);
+  private final Laggards unticked = new Laggards(System::nanoTime);
   private @Nullable Branches branches;
 
   /// `signals` is told of alerts in the shards that are read as [Mode#WATCHED].
@@ -165,13 +167,13 @@ final class ShardFeeds {
       return completedFuture(pushed);
     }
     Freshness freshness = mode == Mode.CONFIRMED ? Freshness.CURRENT : Freshness.COMMITTED;
-    return shards
-        .ask(
-            request.slots().from(),
-            request.subject().kind().question,
-            freshness,
-            request.toBytes(),
-            terms.patience())
+    int slot = request.slots().from();
+    String name = request.subject().kind().question;
+    return ask(
+            unread,
+            slot,
+            mode,
+            () -> shards.ask(slot, name, freshness, request.toBytes(), terms.patience()))
         .thenApply(answer -> reply(request.slots().endingBy(answer.slots().to()), answer.bytes()));
   }
 
@@ -187,8 +189,18 @@ final class ShardFeeds {
             });
   }
 
-  CompletableFuture<?> tick(int slot, Duration timeout) {
-    return shards.tick(slot, timeout);
+  CompletableFuture<?> tick(int slot, Pass.Terms terms) {
+    return ask(
+        unticked,
+        slot,
+        terms.mode(),
+        () -> shards.tick(slot, terms.patience()).thenApply(_ -> true));
+  }
+
+  /// A watched shard's own watch tells whether it is down.
+  private static <T> CompletableFuture<T> ask(
+      Laggards laggards, int slot, Mode mode, Supplier<CompletableFuture<T>> question) {
+    return mode == Mode.POLLED ? laggards.ask(slot, question) : question.get();
   }
 
   static byte[] answer(ShardHistory history, VisitLog visits, Memberships members, Request request)
