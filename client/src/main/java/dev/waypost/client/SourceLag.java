@@ -23,6 +23,9 @@ final class SourceLag {
   private int unanswered;
   private long lagNanos;
 
+  /// The last pause of the caller's before which all its rows had been saved promptly.
+  private long usualNanos;
+
   SourceLag(long nowNanos) {
     failedNanos = nowNanos - RECOVERY_NANOS;
     sentNanos = nowNanos;
@@ -50,9 +53,15 @@ final class SourceLag {
   synchronized long onSend(long calledNanos, long nowNanos) {
     long awaitedNanos = (unanswered > 0 ? nowNanos : answeredNanos) - sentNanos;
     long sinceNanos = Math.max(0, nowNanos - sentNanos);
+    long pauseNanos = calledNanos - sentNanos;
+    // One that calls again at its usual time has not waited for the answers that a late shard owes.
+    boolean keepsTime = unanswered > 0 && Math.abs(pauseNanos - usualNanos) <= usualNanos / 8;
+    usualNanos = unanswered == 0 && awaitedNanos <= SLOW_NANOS ? pauseNanos : usualNanos;
     long keptNanos =
         Math.clamp(
-            awaitedNanos > SLOW_NANOS ? awaitedNanos : nowNanos - calledNanos, 0, sinceNanos);
+            awaitedNanos > SLOW_NANOS && !keepsTime ? awaitedNanos : nowNanos - calledNanos,
+            0,
+            sinceNanos);
     long freeNanos = sinceNanos - keptNanos;
     boolean recovering = nowNanos - failedNanos < RECOVERY_NANOS;
     lagNanos =

@@ -34,6 +34,20 @@ class SourceLagTest {
   }
 
   @Test
+  void butNotOneThatGoesOnCallingOnceASecondWhileAShardIsOut() {
+    for (int i = 0; i < 3; i++) {
+      send(900, 0);
+      awaitAnswer(100);
+    }
+    lag.onFailure(nowMillis * MILLI);
+    send(900, 0);
+    for (int i = 0; i < 30; i++) {
+      assertThat(send(1_000, 0)).isZero();
+    }
+    assertThat(send(5_000, 0)).as("after waiting for an answer in vain").isEqualTo(5_000);
+  }
+
+  @Test
   void steadySlownessAddsNothingUp() {
     for (int i = 0; i < 100; i++) {
       assertThat(send(0, 550)).isEqualTo(550);

@@ -28,6 +28,9 @@ final class SetAside {
   private final OpenBatch open = new OpenBatch(unstored::add);
   private long bytes;
 
+  /// What has been read back, and not been made up for.
+  private long freedBytes;
+
   SetAside(SpillFile file, ShardLane.Owner owner, List<Batch> oldest) {
     this.file = file;
     this.owner = owner;
@@ -49,15 +52,19 @@ final class SetAside {
     return stored.isEmpty() && unstored.isEmpty() && open.isEmpty();
   }
 
-  /// Moves to the file as many whole batches as it takes.
-  void store() {
-    while (!unstored.isEmpty()) {
+  /// Moves whole batches to the file, as far as that has room.
+  ///
+  /// @param grows whether it may then hold more than it has before. If not, it still takes the
+  ///   place of what has left, or a caller would wait until the whole file had been saved
+  void store(boolean grows) {
+    while (!unstored.isEmpty() && (grows || freedBytes > 0)) {
       Batch batch = unstored.element();
       SpillFile.Place place = file.write(batch.rows());
       if (place == null) {
         return;
       }
       stored.add(new Stored(unstored.remove().withRows(new byte[0]), place));
+      freedBytes = Math.max(0, freedBytes - place.length());
       bytes += stored.getLast().bytes() - place.length();
     }
   }
@@ -78,6 +85,7 @@ final class SetAside {
       Batch batch = first.outline().withRows(file.read(first.place()));
       file.free(stored.remove().place());
       bytes -= first.bytes();
+      freedBytes += batch.rows().length;
       return batch;
     } catch (IOException e) {
       var failure =

@@ -27,7 +27,7 @@ final class ShardLane {
   private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /// A lane that has had no answer for this long is stopped.
-  private static final long STOPPED_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long STOPPED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /// What is saved ahead of a batch that has waited less is ordinary traffic, and no queue.
   private static final long QUEUED_NANOS = TimeUnit.SECONDS.toNanos(1);

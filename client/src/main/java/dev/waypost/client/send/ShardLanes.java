@@ -87,7 +87,14 @@ final class ShardLanes {
   /// Takes the rows that have yet to leave out of memory, as far as the file has room.
   void setAside() {
     aside = aside == null ? new SetAside(window.file, owner, shared.takeUnsent()) : aside;
-    aside.store();
+    aside.store(true);
+  }
+
+  /// The same, for no more rows than have left the file.
+  void keepAside() {
+    if (aside != null) {
+      aside.store(false);
+    }
   }
 
   /// Removes the oldest batch that is set aside, if any is. It is newer than all in the lanes.

@@ -68,6 +68,8 @@ public final class Window {
       for (ShardLanes shard : used) {
         if (shard.bytes() >= share && (onTime || shard.isStopped(nowNanos))) {
           shard.setAside();
+        } else {
+          shard.keepAside();
         }
       }
       recount(used);

@@ -120,6 +120,24 @@ class WindowTest implements Transport {
     assertThat(sends).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void aCallerThatIsBehindAnywayPutsNoMoreInTheFileThanHasLeftIt() {
+    open(folder);
+    var aside = new SetAside(new SpillFile(folder, 1 << 20), null, List.of());
+    Runnable addOne =
+        () -> aside.add(new byte[OpenBatch.FULL_BYTES], 0, OpenBatch.FULL_BYTES, new Receipt(0));
+    IntStream.range(0, 3).forEach(_ -> addOne.run());
+    aside.store(true);
+    IntStream.range(0, 2).forEach(_ -> addOne.run());
+    aside.store(false);
+    assertThat(aside.bytes() / OpenBatch.FULL_BYTES).isEqualTo(3);
+
+    aside.next();
+    aside.store(false);
+    assertThat(aside.bytes() / OpenBatch.FULL_BYTES).isEqualTo(2);
+    assertThat(aside.abandon()).hasSize(4);
+  }
+
   private void open(Path temporary) {
     var policy = new SendPolicy(Duration.ZERO, Duration.ofMinutes(5), true, _ -> {});
     sender = new OrderedSender(this, policy, new Window(WINDOW_BYTES, temporary), pump);
