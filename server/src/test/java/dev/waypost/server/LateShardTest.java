@@ -102,6 +102,19 @@ class LateShardTest {
     assertThat(quiet.isSurplus(false)).isFalse();
   }
 
+  /// A request over HTTP is not handed back.
+  @Test
+  void anOperatorThatGoesOnSendingToItLeavesRoomForTheOthers() {
+    handOn(OTHER).answered(null);
+    fill(LATE);
+    pass(600);
+    while (hasCredit()) {
+      handOn(LATE);
+    }
+    assertThat(credit.heldBytes()).isEqualTo(MOST_BYTES / 2);
+    assertThat(credit.ask(new FlowKey("quiet", false), 100, () -> {}).hadToWait()).isFalse();
+  }
+
   @Test
   void itStaysApartWhileItRefusesAndUntilItSaves() {
     handOn(OTHER).answered(null);

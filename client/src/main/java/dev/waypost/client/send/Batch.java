@@ -53,7 +53,7 @@ record Batch(byte[] rows, List<Part> parts, long sealedNanos) {
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
       taker.add(rows, part.offset, end(i) - part.offset, part.receipt);
-      part.receipt.release(0);
+      part.receipt.release();
     }
   }
 
@@ -109,11 +109,11 @@ record Batch(byte[] rows, List<Part> parts, long sealedNanos) {
 
   /// Tells the sends that their rows in it are saved, or have failed.
   void settle(@Nullable Throwable failure) {
-    for (int i = 0; i < parts.size(); i++) {
+    for (Part part : parts) {
       if (failure == null) {
-        parts.get(i).receipt.release(end(i) - parts.get(i).offset);
+        part.receipt.release();
       } else {
-        parts.get(i).receipt.fail(WaypostException.from(failure));
+        part.receipt.fail(WaypostException.from(failure));
       }
     }
   }

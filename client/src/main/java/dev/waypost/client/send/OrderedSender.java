@@ -19,7 +19,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,15 +94,10 @@ public final class OrderedSender implements AutoCloseable {
   /// Copies the rows, which must be well formed, and never blocks on the network. The future
   /// completes on the pump thread once all of them are durable; its callbacks must not block.
   public CompletableFuture<Void> send(byte[] rows, int offset, int length) {
-    return send(rows, offset, length, System.nanoTime(), _ -> {});
+    return send(rows, offset, length, System.nanoTime());
   }
 
-  /// The same for rows that have been waiting since `sinceNanos`, by [System#nanoTime].
-  ///
-  /// @param onFreed is told of bytes that are saved while others of these rows are not. It runs on
-  ///   the pump thread, and must neither block nor call back
-  public CompletableFuture<Void> send(
-      byte[] rows, int offset, int length, long sinceNanos, IntConsumer onFreed) {
+  private CompletableFuture<Void> send(byte[] rows, int offset, int length, long sinceNanos) {
     if (length == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -111,7 +105,7 @@ public final class OrderedSender implements AutoCloseable {
       if (ended != null) {
         return CompletableFuture.failedFuture(ended);
       }
-      var receipt = new Receipt(sinceNanos, onFreed);
+      var receipt = new Receipt(sinceNanos);
       distribute(rows, offset, length, receipt);
       window.onAdded(length);
       if (!roundPlanned) {
@@ -124,7 +118,7 @@ public final class OrderedSender implements AutoCloseable {
 
   /// The same, but it first waits until the [Window] has room for these rows.
   ///
-  /// @param sinceNanos is asked once it has
+  /// @param sinceNanos is asked then, for the [System#nanoTime] since which they have been waiting
   /// @throws WaypostException if the sender has ended
   public CompletableFuture<Void> sendWhenThereIsRoom(
       byte[] rows, int offset, int length, LongSupplier sinceNanos) throws InterruptedException {
@@ -140,7 +134,7 @@ public final class OrderedSender implements AutoCloseable {
       if (ended != null) {
         throw ended;
       }
-      return send(rows, offset, length, sinceNanos.getAsLong(), _ -> {});
+      return send(rows, offset, length, sinceNanos.getAsLong());
     }
   }
 

@@ -2,7 +2,6 @@ package dev.waypost.client.send;
 
 import dev.waypost.client.WaypostException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// The outcome of one `send`, whose rows may lie in many batches.
@@ -15,30 +14,22 @@ final class Receipt {
   /// Since when its rows have been waiting to be saved, by [System#nanoTime].
   final long sinceNanos;
 
-  private final IntConsumer onFreed;
   private int holds;
   private @Nullable WaypostException refusal;
 
   Receipt(long sinceNanos) {
-    this(sinceNanos, _ -> {});
-  }
-
-  /// @param onFreed is told of bytes that are saved while others of the send are not
-  Receipt(long sinceNanos, IntConsumer onFreed) {
     this.sinceNanos = sinceNanos;
-    this.onFreed = onFreed;
   }
 
   void hold() {
     holds++;
   }
 
-  void release(int bytes) {
+  void release() {
     if (--holds > 0) {
-      if (bytes > 0 && !saved.isDone()) {
-        onFreed.accept(bytes);
-      }
-    } else if (refusal == null) {
+      return;
+    }
+    if (refusal == null) {
       saved.complete(null);
     } else {
       fail(refusal);

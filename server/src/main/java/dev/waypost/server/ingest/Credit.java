@@ -66,8 +66,8 @@ public final class Credit {
   /// Credit for one request, from asking for it until the answer.
   public final class Grant {
     private final long number = ++grants;
+    private final int bytes;
     private final Runnable onGranted;
-    private int bytes;
     private Account account;
     private State state = State.WAITING;
     private long sinceNanos = clock.getAsLong();
@@ -145,18 +145,6 @@ public final class Credit {
         }
         return allBytes >= mostBytes / 4
             || (!first && ownBytes >= sizeOf(account.window) - allBytes);
-      }
-    }
-
-    /// Gives back the credit of some rows that are saved while the rest wait.
-    public void partlySaved(int savedBytes) {
-      synchronized (Credit.this) {
-        if (state == State.ARRIVED && savedBytes < bytes) {
-          bytes -= savedBytes;
-          account.count(-savedBytes);
-          account.window.savedBytes += savedBytes;
-          grantTo(account, clock.getAsLong());
-        }
       }
     }
 
@@ -373,6 +361,8 @@ public final class Credit {
     /// What late shards hold besides.
     long apartBytes;
 
+    final Map<String, Long> apartBytesByOperator = new HashMap<>();
+
     Window(Duration prompt) {
       shards = new LateShards(prompt);
     }
@@ -441,8 +431,13 @@ public final class Credit {
 
     void count(long bytes) {
       heldBytes += bytes;
-      window.heldBytes += apart ? 0 : bytes;
-      window.apartBytes += apart ? bytes : 0;
+      if (apart) {
+        window.apartBytes += bytes;
+        window.apartBytesByOperator.merge(
+            key.operator(), bytes, (a, b) -> a + b == 0 ? null : a + b);
+      } else {
+        window.heldBytes += bytes;
+      }
     }
   }
 
@@ -619,10 +614,12 @@ public final class Credit {
     return Math.min(mostBytes / 2, LEAST_WINDOW_BYTES + (long) window.savedBytes);
   }
 
-  /// A request of any size is let in while there is some credit, so none is too large.
+  /// A request of any size is let in while there is some credit, so none is too large. Not all that
+  /// is apart can be handed back, so an operator may hold no more of that than it leaves free.
   private boolean hasCredit(Account account) {
     Window window = account.window;
-    return window.heldBytes + window.apartBytes < mostBytes
+    long freeBytes = mostBytes - window.heldBytes - window.apartBytes;
+    return window.apartBytesByOperator.getOrDefault(account.key.operator(), 0L) < freeBytes
         && account.heldBytes < Math.max(QUIET_BYTES, sizeOf(window) - window.heldBytes);
   }
 
