@@ -50,6 +50,20 @@ Together, on new seeds:
 
 That is 6 to 8% of the engine once it is warm, and so 3 to 4% of a node. What did matter at full size was [how held positions were paced and charged](bugs/held-backlog-is-released-once-a-turn.md), which no small run shows.
 
+## Pacing it harder
+
+The survivors are idle for 11 to 20% of a drain. I suspected the half second for which all backlog rests once any live batch has waited, and the two places in flight that backlog has.
+[A patch](experiments/pacing-trial.patch) changes the way every 3 s within one run. This is `all` at scale 0.2, on two survivors of two cores that the generator shared. Each row has four to six windows from the midst of the drain.
+
+| Way | Cores busy | Backlog, MB a second | A live batch's p99 at its owner, ms |
+|---|---|---|---|
+| As it is | 1.6 to 1.8 | 5 to 20 | 317 to 889 |
+| A rest of 120 ms | 1.7 to 1.8 | 8 to 17 | 483 to 919 |
+| A third place in flight, in only two windows | 1.5 and 1.9 | 12 and 16 | 470 and 475 |
+| Both | 1.5 to 1.9 | 9 to 16 | 396 to 577 |
+
+Backlog rested for under a third of any of those windows, and no way stood out. So the pacing stays. That run is too small to rule out a gain of a tenth.
+
 ## What was not built
 
 | Option | Why not |

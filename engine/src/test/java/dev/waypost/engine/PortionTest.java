@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Allowance;
 import dev.waypost.engine.tick.Counter;
+import dev.waypost.engine.tick.Delay;
 import dev.waypost.model.Position;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +88,21 @@ class PortionTest {
     trip.releasable = 0;
     trip.record(OUT, 1);
     trip.stay(IN, 1).seconds(3).expect("enter A 7");
+  }
+
+  @Test
+  @KnownBug("late-operators-timers-wake-in-vain")
+  void aDeviceIsNotWokenOverAndOverWhileItsOperatorsClockRunsSlowly() {
+    trip.record(OUT, 1);
+    trip.send(trip.record(IN, 1));
+    trip.delays = Map.of(Trip.OPERATOR, new Delay(90, 0, 0));
+    int wakes = 0;
+    for (int tick = 0; tick < 400 && trip.count(Counter.HELD) > 0; tick++) {
+      wakes += trip.engine.millisUntilDue() <= 100 ? 1 : 0;
+      trip.pass(Duration.ofMillis(100));
+    }
+    trip.expect("enter A 7");
+    assertThat(wakes).isLessThan(10);
   }
 
   @Test
