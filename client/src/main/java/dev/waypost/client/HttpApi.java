@@ -14,7 +14,9 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ public final class HttpApi {
   /// The one that has the connections, if this is [#throughEachNode].
   private final @Nullable HttpApi parent;
 
+  private final Map<URI, CompletableFuture<Boolean>> probes = new HashMap<>();
   private @Nullable HttpClient client;
 
   /// A successful answer.
@@ -209,11 +212,22 @@ public final class HttpApi {
   }
 
   private boolean isAlive(URI node) {
-    HttpRequest probe = HttpRequest.newBuilder(node.resolve("/healthz")).timeout(LIVENESS).build();
-    return client()
-        .sendAsync(probe, BodyHandlers.discarding())
-        .handle((_, failure) -> failure == null)
-        .join();
+    return (parent == null ? this : parent).probe(node.resolve("/healthz")).join();
+  }
+
+  /// Requests that wait share the question that is open. One each would double their connections
+  /// just when the node is slow.
+  private synchronized CompletableFuture<Boolean> probe(URI health) {
+    CompletableFuture<Boolean> open = probes.get(health);
+    if (open == null || open.isDone()) {
+      HttpRequest probe = HttpRequest.newBuilder(health).timeout(LIVENESS).build();
+      open =
+          client()
+              .sendAsync(probe, BodyHandlers.discarding())
+              .handle((_, failure) -> failure == null);
+      probes.put(health, open);
+    }
+    return open;
   }
 
   private InputStream body(HttpResponse<InputStream> response) {
