@@ -4,5 +4,6 @@
 - **Cause:** Its load of 91% said little, since loads are not compared while any node is overloaded, which it often was itself. Nor were they compared, or owners evened out, while any shard split. The round of splits lasted for over ten minutes.
 - **Fix:** Nodes report the share of their wanted time that the host has stolen. That is no work of their own, so it counts at any time, for a node whose cores are nearly full. Slow nodes are relieved beside splits and moves.
 - **Not chosen:** Comparing loads during splits. A node that marked its heap beside a split was as busy for 40 s, with nothing stolen.
-- **Cost:** Stealing comes and goes, so a node may own fewer shards than it could for ten minutes.
+- **A mistake on the way:** The figure at first stayed for ten minutes, as others do. In the next run a node that was starved for 40 s gave up five shards, and then idled beside full ones. It now goes back after 48 s with nothing unusual stolen.
+- **Cost:** Each bout of stealing hands a few shards over twice.
 - **Test:** `PlannerTest.aMachineThatItsHostStarvesGivesItsShardsUpAmidSplitsAndAnOverload`.

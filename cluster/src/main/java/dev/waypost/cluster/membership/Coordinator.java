@@ -14,6 +14,7 @@ import dev.waypost.cluster.membership.placement.Overload;
 import dev.waypost.cluster.membership.placement.Planner;
 import dev.waypost.cluster.membership.placement.Planner.Scope;
 import dev.waypost.cluster.membership.placement.Slowness;
+import dev.waypost.cluster.membership.placement.Starvation;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.membership.status.Survey;
 import dev.waypost.cluster.peer.NodeId;
@@ -43,6 +44,7 @@ final class Coordinator {
   private final Census census;
   private final Overload overload = new Overload(System.nanoTime());
   private final Aftermath aftermath = new Aftermath();
+  private final Starvation starvation = new Starvation();
   private Health lastHealth = new Health(Set.of(), Set.of());
   private List<Member> lastMembers = List.of();
   private long changedNanos;
@@ -139,7 +141,7 @@ final class Coordinator {
     }
   }
 
-  /// Only positions show a node's speed. An import of zones loads nodes unevenly.
+  /// Only positions show a node's speed. Moves, splits and imports of zones load nodes unevenly.
   private void measureSlowness(ControlView view, long nowNanos, boolean overloaded) {
     if (nowNanos - measuredNanos < Slowness.INTERVAL.toNanos()) {
       return;
@@ -149,7 +151,11 @@ final class Coordinator {
     Map<NodeId, NodeReport> reports = census.reports();
     long before = loggedBytes;
     loggedBytes = reports.values().stream().mapToLong(NodeReport::loggedBytes).sum();
-    if (loggedBytes - before > Slowness.TELLING_BYTES_A_NODE * reports.size()) {
+    if (loggedBytes - before <= Slowness.TELLING_BYTES_A_NODE * reports.size()) {
+      return;
+    }
+    starvation.look(view, reports, change);
+    if (change.isEmpty() && view.placements().stream().allMatch(GroupPlacement::isSettled)) {
       Slowness.revise(view, reports, overloaded, change);
       if (!overloaded && change.isEmpty() && nowNanos - revisedNanos > Slowness.GRUDGE.toNanos()) {
         Slowness.forgive(view, reports, change);

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.waypost.cluster.control.Change;
 import dev.waypost.cluster.control.ControlView;
-import dev.waypost.cluster.control.GroupPlacement;
 import dev.waypost.cluster.control.Table;
 import dev.waypost.cluster.membership.report.NodeReport;
 import dev.waypost.cluster.peer.NodeId;
@@ -37,12 +36,12 @@ public final class Slowness {
   /// With fewer logged in an interval, about 5,000 positions a second, loads are of something else.
   public static final long TELLING_BYTES_A_NODE = 2 << 20;
 
-  private static final Duration STARTING = Duration.ofSeconds(30);
+  static final Duration STARTING = Duration.ofSeconds(30);
 
   /// After a restart of all nodes one is the last to catch up, whatever their speeds.
   private static final Duration CATCHING_UP = Duration.ofSeconds(90);
 
-  private static final double SHORT_OF_TIME = 0.85;
+  static final double SHORT_OF_TIME = 0.85;
   private static final double UNEVEN = 0.1;
 
   // Shares of the time for which a node's shards were late.
@@ -50,13 +49,13 @@ public final class Slowness {
   private static final double PROMPT = 0.2;
 
   /// Full cores do not show by how much they are too few, and a node may be late with idle ones.
-  private static final double LEAST_STEP = 1.25;
+  static final double LEAST_STEP = 1.25;
 
   /// Loads are noisy, so a figure moves only this share of the way, and not at all for a trifle.
   private static final double TRUST = 0.6;
 
-  private static final double TRIFLE = 1.12;
-  private static final double MOST = 4;
+  static final double TRIFLE = 1.12;
+  static final double MOST = 4;
 
   private Slowness() {}
 
@@ -77,35 +76,6 @@ public final class Slowness {
       ControlView view, Map<NodeId, NodeReport> all, boolean overloaded, Change change) {
     Map<NodeId, NodeReport> reports = new HashMap<>(all);
     reports.values().removeIf(report -> report.uptimeMillis() < STARTING.toMillis());
-    if (!noteStarved(view, reports, change) && isSettled(view)) {
-      weighLoads(view, reports, overloaded, change);
-    }
-  }
-
-  /// Moves and splits load nodes unevenly.
-  private static boolean isSettled(ControlView view) {
-    return view.placements().stream().allMatch(GroupPlacement::isSettled);
-  }
-
-  /// What a host takes from a machine is no work of the node's, so it counts in a cold start, a
-  /// split or an overload too. Returns whether it has raised a figure.
-  private static boolean noteStarved(
-      ControlView view, Map<NodeId, NodeReport> reports, Change change) {
-    double usual = reports.isEmpty() ? 0 : median(reports.values(), NodeReport::stolenShare);
-    boolean raised = false;
-    for (var each : reports.entrySet()) {
-      NodeReport report = each.getValue();
-      double shown = Math.min(MOST, (1 - usual) / (1 - report.stolenShare()));
-      if (report.cpuLoad() >= SHORT_OF_TIME && shown >= LEAST_STEP * of(view, each.getKey())) {
-        change.put(TABLE, each.getKey().text(), shown);
-        raised = true;
-      }
-    }
-    return raised;
-  }
-
-  private static void weighLoads(
-      ControlView view, Map<NodeId, NodeReport> reports, boolean overloaded, Change change) {
     Set<NodeId> late = lateAmong(view, reports);
     DoubleSummaryStatistics loads =
         reports.values().stream().mapToDouble(NodeReport::cpuLoad).summaryStatistics();
@@ -137,10 +107,7 @@ public final class Slowness {
   /// Lowers the figures of the nodes that have time to spare and are no longer that slow. It is for
   /// every [#GRUDGE], since a node that was late for no visible cause may be so again.
   public static void forgive(ControlView view, Map<NodeId, NodeReport> reports, Change change) {
-    if (reports.isEmpty() || !isSettled(view)) {
-      return;
-    }
-    double median = median(reports.values(), each -> cost(view, each));
+    double median = reports.isEmpty() ? 0 : median(reports.values(), each -> cost(view, each));
     reports.forEach(
         (node, report) -> {
           double shown = median == 0 ? 1 : Math.max(1, cost(view, report) / median);
@@ -174,7 +141,7 @@ public final class Slowness {
     return report.cpuLoad() / work(view, report.shardsOwned());
   }
 
-  private static double median(Collection<NodeReport> reports, ToDoubleFunction<NodeReport> of) {
+  static double median(Collection<NodeReport> reports, ToDoubleFunction<NodeReport> of) {
     return reports.stream().mapToDouble(of).sorted().toArray()[reports.size() / 2];
   }
 }

@@ -149,8 +149,9 @@ class PlannerTest {
       reports.put(member.id(), PlannerSimulation.report(member, false, 0.9, stolen, List.of()));
     }
 
+    var starvation = new Starvation();
     Change change = new Change();
-    Slowness.revise(cluster.view, reports, true, change);
+    starvation.look(cluster.view, reports, change);
     cluster.commit(change);
     for (int i = 0; i < 3; i++) {
       cluster.order(Planner.plan(cluster.view, crowded, Planner.Scope.SPREAD));
@@ -159,6 +160,15 @@ class PlannerTest {
     assertThat(cluster.view.placements()).contains(splitting);
     assertThat(cluster.view.shardMap().all())
         .noneMatch(shard -> shard.replicas().getFirst().equals(starved.id()));
+
+    reports.put(starved.id(), PlannerSimulation.report(starved, false, 0.4, 0.1, List.of()));
+    for (int i = 0; i < Starvation.CALM_LOOKS; i++) {
+      assertThat(Slowness.of(cluster.view, starved.id())).isGreaterThan(1);
+      change = new Change();
+      starvation.look(cluster.view, reports, change);
+      cluster.commit(change);
+    }
+    assertThat(cluster.settle().ownedPerNode().getMin()).isGreaterThan(1);
   }
 
   /// Or the next failure would give it back the shards that it has been relieved of.
