@@ -679,7 +679,6 @@ final class ReferenceModel {
     return waiting.isEmpty()
         && suspects.size() == 1
         && suspects.getFirst().position().speedDmps() < 15
-        && pairs.borderline.isEmpty()
         && !isMoving()
         && TrackFilter.isStanding(track, 0);
   }

@@ -87,8 +87,10 @@ public final class Senders {
     /// Until then, more that is late is expected: a retry, or what was behind a late batch.
     private long expectedUntilNanos;
 
-    /// When the first was closed of the batches that have been logged as backlog since a live one.
+    /// When the first batch of backlog since a live one was closed, and how much later the last.
     private @Nullable Long backlogSinceNanos;
+
+    private long backlogSpanNanos;
 
     private long inCrowdUntilNanos;
     private long newestSentNanos;
@@ -112,15 +114,21 @@ public final class Senders {
       }
     }
 
+    /// The batch that has just been queued is backlog itself, and does not merely follow some.
+    public void onBacklog(long closedNanos) {
+      synchronized (Senders.this) {
+        long sinceNanos = backlogSinceNanos == null ? closedNanos : backlogSinceNanos;
+        backlogSinceNanos = sinceNanos;
+        backlogSpanNanos = closedNanos - sinceNanos;
+      }
+    }
+
     /// A batch that the sender closed at `closedNanos` has been logged.
     public void onLogged(boolean backlog, long closedNanos, long nowNanos) {
       long ageNanos = Math.min(nowNanos - closedNanos, Holdup.LONGEST_ABSENCE.toNanos());
       synchronized (Senders.this) {
         leave(backlog, nowNanos + (ageNanos > PROMPT.toNanos() ? ageNanos : 0), nowNanos);
         loggedUpToNanos = closedNanos;
-        if (!backlog || backlogSinceNanos == null) {
-          backlogSinceNanos = backlog ? Long.valueOf(closedNanos) : null;
-        }
         // Of a sender that we cannot see, we count only the delay beyond that of a prompt save.
         long sentNanos = isNamed() ? closedNanos : nowNanos - PROMPT.toNanos();
         newestNanos = later(newestNanos, sentNanos);
@@ -189,13 +197,10 @@ public final class Senders {
       return nowNanos - loggedUpToNanos > PROMPT.toNanos() && isGateway() && isSeenLive(this);
     }
 
-    /// Whether all that it sends queues behind its backlog here, and all is logged that a wait
-    /// which began with its last live batch could need.
-    private boolean isDeepInBacklog() {
-      return queued > 0
-          && queuedLive == 0
-          && backlogSinceNanos != null
-          && loggedUpToNanos - backlogSinceNanos > Holdup.GRACE.toNanos();
+    /// Whether more of its backlog is queued or expected here, and is so long that no wait which
+    /// began with its last live batch can be for the rows behind it.
+    private boolean isDeepInBacklog(long nowNanos) {
+      return !isIdle(nowNanos) && queuedLive == 0 && backlogSpanNanos > Holdup.GRACE.toNanos();
     }
 
     private boolean wasLate() {
@@ -267,6 +272,10 @@ public final class Senders {
     sender.queued++;
     sender.queuedLive += backlog ? 0 : 1;
     sender.lastWasBacklog = backlog;
+    if (!backlog) {
+      sender.backlogSinceNanos = null;
+      sender.backlogSpanNanos = 0;
+    }
     if (sender.isNamed()) {
       busy.add(sender);
     }
@@ -408,7 +417,7 @@ public final class Senders {
                 && !mayBeStuck(sender, oldestNanos, nowNanos));
     for (Sender sender : behind ? known.values() : List.<Sender>of()) {
       // What it has for this shard may be in its own queue, behind what it has for a slower one.
-      if (sender.isNamed() && !isSeenLive(sender) && !sender.isDeepInBacklog()) {
+      if (sender.isNamed() && !isSeenLive(sender) && !sender.isDeepInBacklog(nowNanos)) {
         long ageNanos = oldestNanos.getOrDefault(key(sender.id, EVERYONE), 0L);
         if (!sender.isGateway()) {
           ageNanos =
@@ -448,7 +457,7 @@ public final class Senders {
     }
     return switch (report.kind()) {
       case LATE, BEHIND ->
-          sender.isDeepInBacklog()
+          sender.isDeepInBacklog(nowNanos)
               ? new Holdup(Kind.BACKLOG, report.operator(), sender.id, 0, report.untilNanos())
               : report.longerBy(
                   Math.min(0, nowNanos - sender.loggedUpToNanos - report.delayNanos()));

@@ -162,6 +162,9 @@ public final class BatchQueue {
     }
     long closedNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(origin.ageMillis());
     var sender = senders.onQueued(origin.sender(), key.operator(), backlog, closedNanos, nowNanos);
+    if (key.backlog()) {
+      sender.onBacklog(closedNanos);
+    }
     if (key.operator().equals(Tick.EVERYONE)) {
       sender.carries(rows);
     }

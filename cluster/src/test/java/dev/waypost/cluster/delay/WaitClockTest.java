@@ -614,6 +614,16 @@ class WaitClockTest {
     assertThat(counted("of1", whileLiveRowsQueueBehindBacklogOf(1_000))).isLessThanOrEqualTo(500);
   }
 
+  /// Its rows for another shard are late. This one expects more for as long as the last were old.
+  @Test
+  void betweenTwoBatchesOfALongBacklogTheSameHolds() {
+    byte[] rows = rowsOf("of", 2);
+    run(5_000, () -> carry(GATEWAY, rows, true, 4_000));
+    Runnable elsewhere = () -> report(Kind.LATE, GATEWAY, 9_000);
+    assertThat(counted("of1", run(3_900, elsewhere))).isEqualTo(3_900);
+    assertThat(counted("of1", run(3_000, elsewhere))).isZero();
+  }
+
   private WaitTime whileLiveRowsQueueBehindBacklogOf(long millis) {
     byte[] rows = rowsOf("of", 2);
     run(10_000, () -> carry(GATEWAY, rows, false, 0));
@@ -728,6 +738,9 @@ class WaitClockTest {
     long closedNanos = (nowMillis - ageMillis) * MILLI;
     var gateway = senders.onQueued(id, EVERYONE, backlog, closedNanos, nowMillis * MILLI);
     gateway.carries(rows);
+    if (backlog) {
+      gateway.onBacklog(closedNanos);
+    }
     gateway.onLogged(backlog, closedNanos, nowMillis * MILLI);
   }
 

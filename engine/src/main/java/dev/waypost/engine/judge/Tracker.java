@@ -405,11 +405,11 @@ public final class Tracker {
     return Math.max(deadline(device), device.waitStart(device.heardAt()) + millis);
   }
 
-  /// Whether all that is undecided of a device is one jump from a standstill, with no speed to bear
-  /// it out. It is then not known to be moving.
+  /// Whether all that a device holds is one jump from a standstill, with no speed to bear it out.
+  /// It is then not known to be moving.
   public static boolean hasOnlyJumped(Device device) {
     return device.has(Device.SUSPECTS)
-        && !device.has(Device.MOVING | Device.TENTATIVE | Device.GAPS | Device.LEAP)
+        && !device.has(Device.MOVING | Device.GAPS | Device.LEAP)
         && device.suspectCount() == 1
         && TrackFilter.isStanding(device.row(), device.filterAt())
         && device.suspect(0, new Fix()).statedDmps() < MOVING_DMPS
