@@ -62,7 +62,9 @@ The survivors are idle for 11 to 20% of a drain. I suspected the half second for
 | A third place in flight, in only two windows | 1.5 and 1.9 | 12 and 16 | 470 and 475 |
 | Both | 1.5 to 1.9 | 9 to 16 | 396 to 577 |
 
-Backlog rested for under a third of any of those windows, and no way stood out. So the pacing stays. That run is too small to rule out a gain of a tenth.
+Backlog rested for under a third of any of those windows, and no way stood out.
+
+The same patch then ran once on six nodes at scale 1, where the drain is only eight windows long. Backlog rested for 2 to 12% of each. The five survivors used 21 to 23.5 cores in every way, with about 3 idle. So the pacing stays. It was not tried on three nodes at that scale.
 
 ## What was not built
 
