@@ -70,6 +70,11 @@ public final class OutageWatch {
     }
   }
 
+  private void noteOut(String group, long sinceNanos, long nowNanos) {
+    spells.merge(
+        group, new Spell(sinceNanos, nowNanos), (old, _) -> new Spell(old.fromNanos(), nowNanos));
+  }
+
   /// Looks at the shards that this node votes in. For one thread, many times a second.
   public void lookForOwners(
       Collection<RaftGroup> groups, Predicate<String> ownedHere, long nowNanos) {
@@ -86,16 +91,18 @@ public final class OutageWatch {
         continue;
       }
       if (leader != null && (!leader.equals(self) || ownedHere.test(name))) {
-        if (restarted.remove(name) && leader.equals(self)) {
-          report(Holdup.GRACE, nowNanos);
+        if (restarted.remove(name)) {
+          noteOut(name, nowNanos, nowNanos);
+          if (leader.equals(self)) {
+            report(Holdup.GRACE, nowNanos);
+          }
         }
         spells.computeIfPresent(
             name, (_, spell) -> nowNanos - spell.toNanos() > Holdup.GRACE.toNanos() ? null : spell);
       } else if (group.voters().contains(self)) {
         long since = before.getOrDefault(name, nowNanos);
         ownerlessSinceNanos.put(name, since);
-        spells.merge(
-            name, new Spell(since, nowNanos), (old, _) -> new Spell(old.fromNanos(), nowNanos));
+        noteOut(name, since, nowNanos);
         long outNanos = nowNanos - since;
         if (outNanos > Holdup.PROMPT.toNanos() && outNanos < Holdup.LONGEST.toNanos()) {
           report(outNanos > Holdup.GRACE.toNanos() ? Holdup.GRACE : Holdup.BRIEF, nowNanos);
