@@ -20,6 +20,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+from datetime import datetime
 from pathlib import Path
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -163,6 +164,21 @@ def latencies() -> str:
                      + [" ".join(f"{what}_max_s={worst('max_ms', at - 5, until - 5 * (until < end))}" for (at, what), (until, _) in zip(edges, edges[1:]))])
 
 
+def events() -> str:
+    """When shards moved and split, and when the nodes came back from `power`, counted from that."""
+    zero = marks["load"] + time.time() - time.monotonic()
+    lines = sorted((datetime.fromisoformat(line[:24]).timestamp() - zero, line) for file in work.glob("*.log")
+                   for line in file.read_text().splitlines() if re.match(r"\d{4}-", line))
+    parts = [f"{word} " + ",".join(f"{at:.0f}" for at, line in lines if word in line and at > 0) for word in ("Moving", "Splitting", "has split")]
+    for power in (second for second, what in steps if what == "power"):
+        parts += [f"{word} +" + ",".join(f"{at - power:.1f}" for at, line in lines if word in line and power < at < power + 30)
+                  for word in ("is serving", "its save", "Now the owner")]
+        rows = list(csv.DictReader((work / "timeline.csv").open()))
+        parts += [f"{kind} by 2 s " + " ".join(f"{float(row['max_ms']) / 1000:.0f}" for row in rows if row["kind"] == kind
+                                               and int(row["second"]) in range(power - 2, power + 26, 2)) for kind in ("acknowledgement", "prompt_alert")]
+    return "; ".join(parts)
+
+
 def shares() -> str:
     """In the drain if there is one, and else for 30 s from the first fault."""
     drained = re.search(r"storm_drained_ms=(\d+)", figures())
@@ -205,7 +221,7 @@ def report(status: int) -> str:
     lines = [f"seed={args.seed} exit={status} ended_nodes={[i for i, node in nodes.items() if node.poll() is not None]} "
              + " ".join(f"{name}_at={at - began:.0f}" for name, at in marks.items())]
     troubles = [lambda: "\n".join(line for line in said if not re.match(r"bench |\d+- ?\d+ s:", line))[-650:]] if status else []
-    for part in (figures, pauses, offers, *troubles, latencies, shares, counters, complaints):
+    for part in (figures, pauses, offers, *troubles, latencies, events, shares, counters, complaints):
         try:
             lines.append(part())
         except Exception as failure:  # A run that failed still reports the rest.
