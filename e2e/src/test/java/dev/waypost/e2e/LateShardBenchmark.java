@@ -43,6 +43,7 @@ class LateShardBenchmark {
   private static final double SCALE = Double.parseDouble(System.getProperty("scale", "0.05"));
   private static final int GATEWAYS = Integer.getInteger("gateways", 3);
   private static final String SHARDS = System.getProperty("shards", "6");
+  private static final int WINDOW_BYTES = Integer.getInteger("window", 16 << 20);
   private static final long SEED = Long.getLong("seed", 1);
 
   private static final Duration WARM_UP = Duration.ofSeconds(40);
@@ -104,7 +105,8 @@ class LateShardBenchmark {
             }
             return null;
           };
-      try (WaypostClient client = WaypostClient.connect(cluster.clientOptions())) {
+      try (WaypostClient client =
+          WaypostClient.connect(cluster.clientOptions().withWindowBytes(WINDOW_BYTES))) {
         Zones.load(load, client.http(), System.out::println);
         var none = new Webhooks.Settings(Webhooks.Kind.NONE, "127.0.0.1", 0);
         var bench = new ClusterBench(subject, plan, CpuMeter.of(cluster), System.out::println);
