@@ -14,6 +14,7 @@ import dev.waypost.model.PositionWriter;
 import dev.waypost.model.SlotRange;
 import dev.waypost.server.auth.Scope;
 import dev.waypost.server.ingest.Credit;
+import dev.waypost.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -145,6 +146,13 @@ class LateShardTest {
   void tooManyLateSendersOfOneOperatorHoldUpOnlyThatOne() {
     LongStream.rangeClosed(1, 1_000).forEach(id -> credit.take(FLOW, 1).sentBy(id));
     assertThat(pass(600)).extracting(Holdup::operator).containsExactly("acme");
+  }
+
+  @Test
+  @KnownBug("late-shard-holds-up-every-sender")
+  void andOnlyOnTheShardsThatDoNotHearFromThem() {
+    LongStream.rangeClosed(1, 1_000).forEach(id -> credit.take(FLOW, 1).sentBy(id).forShard(LATE));
+    assertThat(pass(600)).allMatch(LateShardTest::namesSender);
   }
 
   private Credit.Grant handOn(SlotRange slots) {
