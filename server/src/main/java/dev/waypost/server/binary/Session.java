@@ -83,7 +83,7 @@ final class Session {
   /// Its sender, once this connection has mixed operators.
   private long gateway = Origin.ANONYMOUS;
 
-  /// Its sender, if that names itself.
+  /// Its sender, as long as that names itself and the connection has had no other.
   private long named = Origin.ANONYMOUS;
 
   Session(BinaryService service, NetSocket socket, Context eventLoop) {
@@ -306,7 +306,8 @@ final class Session {
       origin = origin.ofGateway();
       gateway = origin.sender();
     }
-    named = Origin.isNamed(origin.sender()) ? origin.sender() : Origin.ANONYMOUS;
+    boolean alone = before == null || named == origin.sender();
+    named = alone && Origin.isNamed(origin.sender()) ? origin.sender() : Origin.ANONYMOUS;
     FlowKey counted = new FlowKey(own.operator(), backlog);
     boolean behind = kind.isBehindItsBacklog();
     origin = origin.asBacklog(backlog);

@@ -2,12 +2,13 @@ package dev.waypost.server.ingest;
 
 import dev.waypost.client.WaypostException;
 import dev.waypost.cluster.delay.Holdup;
-import dev.waypost.cluster.delay.Holdup.Kind;
 import dev.waypost.cluster.owner.FlowKey;
 import dev.waypost.engine.tick.Tick;
 import dev.waypost.model.Causes;
 import dev.waypost.model.Origin;
 import dev.waypost.model.SlotRange;
+import dev.waypost.server.ingest.Troubles.Trouble;
+import dev.waypost.server.ingest.Troubles.Whose;
 import dev.waypost.server.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -304,10 +305,9 @@ public final class Credit {
     private void note(Trouble trouble) {
       for (String operator : named()) {
         long id = senderOf(operator);
-        account.troubles.merge(
-            new Whose(operator, id, sender, account.key.backlog()), trouble, Trouble::and);
+        troubles.note(new Whose(operator, id, sender, account.key.backlog()), trouble);
         if (partlyUnseen) {
-          account.troubles.merge(new Whose(operator, id, sender, false), trouble, Trouble::and);
+          troubles.note(new Whose(operator, id, sender, false), trouble);
         }
       }
     }
@@ -371,27 +371,6 @@ public final class Credit {
   /// @param lateShard its first slot, or [#NO_SHARD] for all that is not apart
   private record AccountKey(FlowKey flow, int lateShard) {}
 
-  /// As in a [Holdup]. If the sender is no gateway, it is left out of reports that grow too long.
-  private record Whose(String operator, long gateway, long sender, boolean backlog) {
-    Whose withoutSender() {
-      return new Whose(operator, gateway, Origin.ANONYMOUS, backlog);
-    }
-
-    long id() {
-      return gateway != Origin.ANONYMOUS ? gateway : sender;
-    }
-  }
-
-  private record Trouble(long delayNanos, long ageNanos, long retryNanos, boolean waiting) {
-    Trouble and(Trouble other) {
-      return new Trouble(
-          Math.max(delayNanos, other.delayNanos),
-          Math.max(ageNanos, other.ageNanos),
-          Math.max(retryNanos, other.retryNanos),
-          waiting || other.waiting);
-    }
-  }
-
   private static final class Account {
     final FlowKey key;
     final Window window;
@@ -418,9 +397,6 @@ public final class Credit {
 
     final Set<Grant> holding = new LinkedHashSet<>();
 
-    /// The worst since the last tick.
-    final Map<Whose, Trouble> troubles = new HashMap<>();
-
     long heldBytes;
 
     Account(FlowKey key, Window window, boolean apart) {
@@ -446,6 +422,7 @@ public final class Credit {
   private final Window live = new Window(Holdup.PROMPT);
   private final Window backlog = new Window(Holdup.BACKLOG_PROMPT);
   private final Map<AccountKey, Account> accounts = new LinkedHashMap<>();
+  private final Troubles troubles = new Troubles();
   private final LimitRefusals limited = new LimitRefusals();
   private long tickedNanos;
   private long grants;
@@ -520,12 +497,9 @@ public final class Credit {
     live.savedBytes *= fade;
     backlog.savedBytes *= fade;
     setLateShardsApart(nowNanos);
-    Map<Whose, Trouble> troubles = new LinkedHashMap<>();
     List<Account> wanting = new ArrayList<>();
     for (Account account : accounts.values()) {
       review(account, nowNanos);
-      account.troubles.forEach((whose, trouble) -> troubles.merge(whose, trouble, Trouble::and));
-      account.troubles.clear();
       if (!account.waiting.isEmpty()) {
         wanting.add(account);
       }
@@ -534,7 +508,7 @@ public final class Credit {
     wanting.sort(
         Comparator.comparingLong(account -> account.waiting.getFirst().sinceNanos - nowNanos));
     wanting.forEach(account -> grantTo(account, nowNanos));
-    return Stream.of(holdupsOf(troubles, nowNanos), limited.take(nowNanos))
+    return Stream.of(troubles.take(nowNanos), limited.take(nowNanos))
         .flatMap(some -> Holdup.fewer(some).stream())
         .toList();
   }
@@ -553,19 +527,6 @@ public final class Credit {
     handedOn.forEach(grant -> grant.setApartIfLate(nowNanos));
   }
 
-  /// Each may give two holdups, and too many of those would hold up everyone.
-  private static List<Holdup> holdupsOf(Map<Whose, Trouble> troubles, long nowNanos) {
-    boolean many = 2 * troubles.size() > Holdup.MOST_NAMED;
-    Map<Whose, Trouble> told = new LinkedHashMap<>();
-    troubles.forEach(
-        (whose, trouble) ->
-            told.merge(
-                many || whose.backlog() ? whose.withoutSender() : whose, trouble, Trouble::and));
-    List<Holdup> holdups = new ArrayList<>();
-    told.forEach((whose, trouble) -> report(whose, trouble, holdups, nowNanos));
-    return holdups;
-  }
-
   private static void review(Account account, long nowNanos) {
     List<Grant> lapsed = new ArrayList<>();
     for (Grant grant : account.holding) {
@@ -580,28 +541,6 @@ public final class Credit {
       grant.state = State.LAPSED;
     }
     account.waiting.forEach(grant -> grant.noteDelay(false, nowNanos));
-  }
-
-  private static void report(Whose whose, Trouble trouble, List<Holdup> holdups, long nowNanos) {
-    long untilNanos = nowNanos + Math.max(trouble.retryNanos, Holdup.BRIEF.toNanos());
-    if (whose.backlog()) {
-      if (trouble.retryNanos > 0
-          || trouble.waiting
-          || trouble.delayNanos > Holdup.BACKLOG_PROMPT.toNanos()) {
-        holdups.add(new Holdup(Kind.BACKLOG, whose.operator(), whose.id(), 0, untilNanos));
-      }
-    } else if (trouble.retryNanos > 0) {
-      holdups.add(new Holdup(Kind.REFUSED, whose.operator(), whose.id(), 0, untilNanos));
-    } else {
-      if (trouble.delayNanos > Holdup.PROMPT.toNanos()) {
-        holdups.add(
-            new Holdup(Kind.LATE, whose.operator(), whose.id(), trouble.delayNanos, untilNanos));
-      }
-      if (trouble.ageNanos > trouble.delayNanos + Holdup.PROMPT.toNanos()) {
-        holdups.add(
-            new Holdup(Kind.BEHIND, whose.operator(), whose.id(), trouble.ageNanos, untilNanos));
-      }
-    }
   }
 
   private Account account(FlowKey key, int lateShard) {
