@@ -48,7 +48,7 @@ public final class Gate implements Authenticator, ShardAccess {
         Boolean.getBoolean("raw")
             ? request -> raw(request, vertx.getOrCreateContext(), ingest)
             : routes.router();
-    var binding = new Listeners.Binding("127.0.0.1", Integer.getInteger("port"), null, dev.waypost.cluster.limit.SocketRoom.HERE);
+    var binding = new Listeners.Binding("127.0.0.1", Integer.getInteger("port"), null);
     vertx.deployVerticle(new Listeners(binding, http, List.of())).await();
   }
 

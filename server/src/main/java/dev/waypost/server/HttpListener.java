@@ -11,7 +11,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,7 @@ final class HttpListener extends VerticleBase {
   private void onConnection(HttpConnection connection) {
     connection.exceptionHandler(_ -> {});
     Routes http = routes.get();
-    if (binding.admits(((ConnectionBase) connection).channel()) && http != null) {
+    if (http != null) {
       http.onConnection(connection);
     }
   }

@@ -1,11 +1,8 @@
 package dev.waypost.server;
 
-import dev.waypost.cluster.limit.SocketRoom;
-import io.netty.channel.Channel;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
-import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -22,16 +19,7 @@ final class Listeners extends VerticleBase {
 
   private static final int ACCEPT_BACKLOG = 4096;
 
-  record Binding(String host, int httpPort, ServerOptions.@Nullable Tls tls, SocketRoom sockets) {
-    /// Closes a new connection if the process has too few files left, and then returns false.
-    boolean admits(Channel channel) {
-      boolean fits = sockets.admit(SocketRoom.Kind.CLIENT, channel);
-      if (!fits) {
-        var _ = channel.close();
-      }
-      return fits;
-    }
-
+  record Binding(String host, int httpPort, ServerOptions.@Nullable Tls tls) {
     <T extends NetServerOptions> T configure(T options, int port) {
       options
           .setHost(host())
@@ -68,16 +56,10 @@ final class Listeners extends VerticleBase {
       listening.add(
           vertx
               .createNetServer(binding.configure(new NetServerOptions(), port.number()))
-              .connectHandler(socket -> serve(port, socket))
+              .connectHandler(socket -> port.service().accept(socket, context))
               .exceptionHandler(_ -> {})
               .listen());
     }
     return Future.all(listening);
-  }
-
-  private void serve(Port port, NetSocket socket) {
-    if (binding.admits(((NetSocketInternal) socket).channelHandlerContext().channel())) {
-      port.service().accept(socket, context);
-    }
   }
 }

@@ -26,19 +26,24 @@ public final class Porch implements AutoCloseable {
   private static final int BINARY_LOOPS =
       Math.min(EVENT_LOOPS, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 16));
 
-  private final Vertx vertx =
-      Vertx.vertx(
-          new VertxOptions()
-              .setEventLoopPoolSize(EVENT_LOOPS)
-              .setPreferNativeTransport(true)
-              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final Vertx vertx = newVertx(SocketRoom.HERE);
   private final Address listen;
   private final Listeners.Binding binding;
   private volatile @Nullable Routes routes;
 
   private Porch(Address listen, ServerOptions options) {
     this.listen = listen;
-    binding = new Listeners.Binding(listen.host(), listen.port(), options.tls(), SocketRoom.HERE);
+    binding = new Listeners.Binding(listen.host(), listen.port(), options.tls());
+  }
+
+  static Vertx newVertx(SocketRoom sockets) {
+    return Vertx.builder()
+        .with(
+            new VertxOptions()
+                .setEventLoopPoolSize(EVENT_LOOPS)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
+        .withTransport(new CountingTransport(sockets))
+        .build();
   }
 
   /// Until a [Server] starts on it, `/healthz` gets a 200 and all else a 503.

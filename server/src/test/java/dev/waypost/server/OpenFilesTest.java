@@ -1,45 +1,55 @@
 package dev.waypost.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.waypost.cluster.limit.SocketRoom;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class OpenFilesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Test
-  void everyPortTurnsConnectionsAwayWhileTheFilesAreNeededForSaving() throws IOException {
-    try (var nodes = new TestNodes(1, 1)) {
-      nodes.stop(0);
-      nodes.sockets = new SocketRoom(2);
-      nodes.start(0);
-      int http = nodes.ports.getFirst();
+  void aConnectionIsTurnedAwayAsItComesWhileTheFilesAreNeededForSaving() throws IOException {
+    Vertx vertx = Porch.newVertx(new SocketRoom(2));
+    var serving = new CompletableFuture<Void>();
+    try {
+      int port =
+          vertx
+              .createNetServer()
+              .connectHandler(
+                  socket -> {
+                    serving.join(); // Its event loop is busy.
+                    socket.write("!");
+                  })
+              .listen(0, "127.0.0.1")
+              .await()
+              .actualPort();
 
-      try (Socket only = connect(http)) {
+      try (Socket only = connect(port);
+          Socket more = connect(port)) {
+        assertThat(more.getInputStream().read()).isNegative();
+        serving.complete(null);
         assertThat(isAnswered(only)).isTrue();
-        for (int port : new int[] {http, http + 1, nodes.mqttPort(0)}) {
-          try (Socket more = connect(port)) {
-            assertThat(more.getInputStream().read()).isNegative();
-          }
-        }
       }
 
       await()
           .atMost(PATIENCE)
-          .ignoreExceptions()
           .until(
               () -> {
-                try (Socket next = connect(http)) {
+                try (Socket next = connect(port)) {
                   return isAnswered(next);
                 }
               });
+    } finally {
+      serving.complete(null);
+      vertx.close().await();
     }
   }
 
@@ -50,7 +60,6 @@ class OpenFilesTest {
   }
 
   private static boolean isAnswered(Socket socket) throws IOException {
-    socket.getOutputStream().write("GET / HTTP/1.1\r\nhost: a\r\n\r\n".getBytes(US_ASCII));
-    return socket.getInputStream().read() == 'H';
+    return socket.getInputStream().read() == '!';
   }
 }

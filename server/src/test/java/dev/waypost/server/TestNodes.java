@@ -11,7 +11,6 @@ import dev.waypost.cluster.control.ControlView;
 import dev.waypost.cluster.control.PauseWatch;
 import dev.waypost.cluster.delay.Holdup;
 import dev.waypost.cluster.limit.MemoryBudget;
-import dev.waypost.cluster.limit.SocketRoom;
 import dev.waypost.cluster.peer.JoinSecret;
 import dev.waypost.server.api.KeysApi;
 import dev.waypost.server.api.UploadApi;
@@ -62,10 +61,6 @@ public final class TestNodes implements AutoCloseable {
   final Queue<Holdup> reported = new ConcurrentLinkedQueue<>();
   final MalformedList malformed = new MalformedList(System::currentTimeMillis);
   final Spacing spacing = new Spacing();
-
-  /// For the nodes that start from now on.
-  SocketRoom sockets = SocketRoom.HERE;
-
   final FakeShards shards;
   final Routes routes;
   volatile boolean clocksAgree = true;
@@ -174,7 +169,7 @@ public final class TestNodes implements AutoCloseable {
             budget,
             credit,
             spacing);
-    var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls, sockets);
+    var binding = new Listeners.Binding("127.0.0.1", ports.get(node), tls);
     var mqtt =
         new MqttService(
             keys, ingest, credit, budget, parsers, malformed, new SimpleMeterRegistry());
