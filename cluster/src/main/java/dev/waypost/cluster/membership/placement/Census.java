@@ -151,6 +151,7 @@ public final class Census {
           if (sighting.isStoppedFor(STOPPED_GRACE_NANOS)
               || (sighting.report != null && sighting.report.diskFull())) {
             health.full().add(node);
+            health.cramped().add(node);
           }
           if (sighting.fullNanos != null
               && sighting.askedNanos - sighting.fullNanos < CRAMPED_NANOS) {

@@ -101,6 +101,7 @@ class CensusTest {
             null);
     assertThat(pass(5).full()).isEmpty();
     assertThat(pass(10).full()).hasSize(100);
+    assertThat(pass(0).cramped()).as("those that balancing passes over").hasSize(100);
     report = REPORT;
     assertThat(pass(2).full()).isEmpty();
   }
