@@ -9,3 +9,53 @@ They were written down before the machines were taken. The target names twelve n
 1. [The plan of a node's memory](memory-plan.md) has only run on heaps of 1 GB or less. With 0.6.0, these nodes had 9 to 10 GB live of 12.8. Does the plan refuse what they carried, withhold standbys or splits, or cost speed?
 2. What holds up the slowest alerts in the cold start, in the splits and at the loss of a rack?
 3. What is left of that after the work on windows, splits and starts?
+
+## Method
+
+It is that of [the runs of twenty minutes](platform-for-twenty-minutes.md#method), with default settings, but the load lasts for 660 s, since these disks had 24 GB free. A rack is cut off for 40 s.
+A profiler sampled every node throughout, by CPU every 20 ms and by the clock every 200 ms. The limit is still [4.5 cores, and 3 ms for a save](platform-at-full-size.md#the-limit).
+Each run was made once, on other machines than the last, and a Python loop of 20M additions took 1.4 to 3.5 s on them. So the runs show the sum of the changes between them, and much noise.
+
+In the tables, typical and p99 are medians over each slice's seconds, and the last six columns are cores of 96.
+
+## Run 9: the memory plan, before the work on speed
+
+The build is 5a127728, with seed 7801. The rack was cut off at 549 s. **The plan refused a job zone, which 0.6.0 had not,** and that ended one generator by 589 s.
+So the run's accuracy is void. Promises 1 to 5 held over the 110M alerts of the other eleven slices. Their p99 from 150 s on was 0.9 to 5.0 s.
+
+| Seconds | Typical | p99 | Seconds with a p99 over 1 s | Slowest | Computing | Kernel and network | Waiting for the disk | Stolen | Idle | Threads that wait for a core |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 to 10, cold code | 1,631 ms | 3,751 ms | 86% | 13 s | 61 | 16 | 0.1 | 8 | 11 | 147 |
+| 10 to 80, new devices | 263 ms | 1,111 ms | 58% | 25 s | 50 | 25 | 0.3 | 8 | 12 | 154 |
+| 80 to 170 | 190 ms | 1,351 ms | 67% | 28 s | 36 | 21 | 0.5 | 11 | 27 | 83 |
+| 170 to 548, splits | 161 ms | 401 ms | 19% | 25 s | 33 | 16 | 0.9 | 10 | 35 | 51 |
+| 548 to 605, the rack | 187 ms | 403 ms | 18% | 23 s | 33 | 15 | 0.8 | 6 | 40 | 61 |
+
+| Phase | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| A node's saves take under 250 ms | 75 s | 150 s | Over 150 s | [Its host stole 3 to 4 cores, and it kept its shards](bugs/starved-node-keeps-its-shards.md) |
+| The 24 shards have split | 486 s | 701 s, after the load | 708 s | They split one at a time, each after a run-up of 15 to 25 s |
+| The rack's 15 shards have owners, from the cut | 1 s | 2 s | 8 s | Its standby had begun to load only 9 s before the cut |
+
+The plan gave up 23 standbys, from 336 s on, and there were three full collections. [The lag of the live heap](bugs/passing-peak-refuses-job-zones.md) caused those and the refusal. One node also [ran out of files](bugs/connections-take-the-last-files.md).
+
+## Run 10: with windows for each shard, and splits side by side
+
+The build is 7f075d51, with seed 7812. It has the first fixes of those three bugs. A starved generator ran out of files after 8 s, so **the load was eleven twelfths, and the alerts were not checked.** An earlier try is void, since I had given the generators 90 s to get ready and they need up to 110.
+
+| Seconds | Typical | p99 | Seconds with a p99 over 1 s | Slowest | Computing | Kernel and network | Waiting for the disk | Stolen | Idle | Threads that wait for a core |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 to 10, cold code | 1,643 ms | 3,847 ms | 95% | 9 s | 66 | 16 | 0.1 | 6 | 8 | 163 |
+| 10 to 80, new devices | 287 ms | 631 ms | 23% | 15 s | 50 | 25 | 0.3 | 8 | 12 | 159 |
+| 80 to 250, all 24 splits | 157 ms | 323 ms | 2% | 2.5 s | 36 | 18 | 1.1 | 4 | 36 | 51 |
+| 250 to 509 | 151 ms | 299 ms | 4% | 20 s | 31 | 14 | 1.0 | 9 | 41 | 42 |
+| 509 to 540, the rack is cut off | 164 ms | 323 ms | 7% | 17 s | 24 | 11 | 0.9 | 5 | 55 | 32 |
+| 540 to 580, it is back at 550 | 220 ms | 669 ms | 41% | 27 s | 37 | 16 | 2.3 | 11 | 29 | 78 |
+
+No collection was full, and no generator was refused anything. The stalls were these:
+
+- At 311 s a host began to take 4 cores from a node with five shards. It gave up the first two after 10 s.
+- The rack's shards all had owners 1.2 s after the cut. A few alerts of every shard then took 16 s, which I take for [the wait for a sender that has gone](../docs/internals/flow.md#how-our-delay-lengthens-waits), here the dead generator.
+- At 545 s one survivor's disk stood still for about 10 s. With a rack lost, its shards had no majority without it.
+
+Splits are no longer what is late, so I did not try founding with 48 shards, and the default stays.

@@ -48,3 +48,51 @@ The latencies are those of live alerts, as medians over the slices' seconds. The
 
 In the drain the engine took 46% of the CPU, the zone index 10%, history and checkpoints 10%, sockets 9%, and Raft, the compiler and the collector 6% each.
 So judging bounds it. Nodes with two shards idle for a quarter of the time, because every sender holds devices of all shards and goes at the pace of the nodes with three.
+
+## With the memory plan, before the work on speed
+
+The build is 5a127728, with seed 7802, on machines whose loop took 1.3 to 3.3 s. Promises 1 to 4 held over 31.2M alerts, with 0.3 to 0.5 wrong visits in 10,000.
+Nothing was refused, and no standby was given up for memory. **The storm drained in 34 s, and its last alert came after 101 s.** These machines were faster than those above, so that shows no gain.
+The redraw reached reporting devices in 9.9 s at p99, and the last silent one in 28 s. The returned node owned its shards 25 and 33 s after its start.
+
+| Seconds | Typical | p99 | Slowest | Cores of 36: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| 0 to 10 | 179 ms | 583 ms | 1.3 s | 14 | 3 | 0.1 | 1.2 | 18 |
+| 10 to 100 | 142 ms | 281 ms | 0.6 s | 5 | 2 | 0.2 | 0.7 | 28 |
+| 100 to 134 | 174 ms | 399 ms | 5.2 s | 20 | 6 | 0.2 | 1.2 | 8 |
+| From 134 | 137 ms | 279 ms | 5.2 s | 5 | 2 | 0.2 | 0.6 | 28 |
+
+## The runs that broke 0.6.0
+
+Both have heaps of 5.7 GB, which is the manual's figure for one fleet, and the storm at second 40.
+
+### Three fleets
+
+That is 13M devices, 2.5M positions a second and three storms, with a node killed at 45 s. With 0.6.0 three nodes ran out of heap, after 253 full collections in all.
+
+| | 5a127728 | 7f075d51 |
+|---|---|---|
+| Nodes that died | One, at 277 s, in a split | None |
+| Full collections | 82 in 390 s | 6 in 290 s |
+| Live heap of the fullest node while shards split | 5.4 to 5.8 GB | 4.4 to 5.1 GB |
+| The largest operator is refused for memory | From about 120 s | From 105 to 471 s |
+
+The first run's heap dump showed what the budget had missed in 0.6.0 too: [former owners kept their engines](bugs/former-owners-keep-their-engines.md).
+
+In the second, 65M held positions filled the budget, and then stayed until 380 s on idle nodes. The gateways were stuck behind the refused operator, and their delay lengthened the very waits whose end would free the memory.
+After that the backlog came in at about 250,000 positions a second, as late positions. **I ended the run at 560 s, before it was all in, so its alerts were not checked.** Two shards had no owner for 12 and 19 s after the kill, though each had two sound replicas. The elected ones took that long to catch up.
+
+### A slow disk beside a wiped node
+
+One disk is held to 20 MiB/s from 33 to 153 s. A node of another rack is wiped at 45 s, and a third shares its cores with 24 busy loops from 110 to 170. The build is 45ba40d1, with seed 7816.
+
+| | 0.6.0 | 45ba40d1 |
+|---|---|---|
+| A sound node gives a shard up | 12 times in 38 s, in a like run | Never |
+| The storm has drained | 165 s | 97 s |
+| Slowest live alert | 120 s | 94 s |
+| Healthy by itself at | 196 s | 178 s |
+| Wrong visits in 10,000, with promises 1 to 4 held | 0.4 to 0.7 | 0.3 to 0.4 |
+
+No node died, and no collection was full. Two shards had no owner for up to 16 s at a time, and each had one replica on the wiped node and one on the slow disk. No other lacked one for over a second or two.
+The wiped node's move of the catalog still fails after Ratis's 10 s, while it fetches the zones. Its shards are then copied to its rack's other node and back. [Moves to it also flapped](bugs/moves-are-ordered-and-called-off.md).
