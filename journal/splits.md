@@ -2,6 +2,8 @@
 
 Subject: Replication and failover. Status: current.
 
+The new shard's files have since gone [to the background](splits-in-the-background.md), and both followers catch up first.
+
 ## Problem
 
 In release 0.5.0 a shard of 1M devices stood for 10 s while it split. Capturing it and twice writing it took 1.4 s, the parent parsed it all in 2.1 s, the election took 1.1 s, and the child parsed it all again in 3.3 s.

@@ -6,4 +6,4 @@
 - **Fix:** Only one shard in 16 splits for its devices at a time.
 - **Wrong guesses:** None.
 - **Cost:** The round takes longer. Each split still stops its own shard, which stays a known issue. With 1.1M devices on a single core, two splits stopped positions for 11.4 and 3.7 s.
-- **Test:** `PlannerTest.shardsThatAreFullOfDevicesSplitOneAtATime`.
+- **Test:** `PlannerTest.shardsThatAreFullOfDevicesSplitOneAtATimeOnEachNode`, since splits now [take turns by node](../splits-in-the-background.md).
