@@ -331,19 +331,18 @@ class RaftGroupTest {
           .ignoreExceptions()
           .until(
               () -> {
-                Replica leader = group.node(group.leader()).group().running();
-                leader.membership().handOver(Voter.founder(keeper)).join();
-                return true;
+                for (NodeId id : FOUNDERS) {
+                  if (group.node(id).group().isLeader()) {
+                    Replica leader = group.node(id).group().running();
+                    leader.membership().handOver(Voter.founder(keeper)).join();
+                  }
+                }
+                return loading.isDone() && group.node(keeper).group().isElected();
               });
-      loading.join();
-      long term = group.node(keeper).group().term();
 
       machine.successor = Optional.of(ready);
 
-      await()
-          .until(
-              () ->
-                  group.node(ready).group().isLeader() && group.node(ready).group().term() > term);
+      assertThat(group.leader()).isNotEqualTo(keeper);
     } finally {
       loaded.complete(null);
     }

@@ -229,6 +229,10 @@ class SplitTest {
   }
 
   private void assertComplete() throws IOException {
+    // A replica shows its checkpoint before its group is listed, and only that can be waited for.
+    for (TestShards.Node node : cluster.nodes.values()) {
+      await().until(() -> node.shards().local().size() == 2 && node.raft().groups().size() == 2);
+    }
     // So many alerts at once are more than one entry's allowance.
     for (Shard shard : cluster.any().local()) {
       await()
@@ -240,7 +244,6 @@ class SplitTest {
                       .isBehind(OPERATOR));
     }
     for (NodeId id : IDS) {
-      await().until(() -> cluster.nodes.get(id).shards().local().size() == 2);
       trucks.assertComplete(id);
       assertThat(cluster.nodes.get(id).raft().groups()).allMatch(group -> group.rebuilds() == 0);
       assertThat(cluster.nodes.get(id).metrics().counter("waypost.shard.divergences").count())
