@@ -67,6 +67,16 @@ The five splits and the moves took 35 s from the first move, where they had take
 
 The other changes were not measured one by one.
 
+[One run of `platform`](platform-before-0.7.0.md), at eleven twelfths of its load, had all of them, and other changes too. Its 24 splits took 163 s in all, and the slowest alert of that time took 2.5 s.
+On its 72 replicas the old shard stood for 82 to 1,020 ms, typically 152, and the new one's files took 0.4 to 2.3 s, typically 0.75.
+
+### What is left
+
+- **`grow` at scale 1 is not among these runs,** so they do not show that its target of 2 s is met.
+- The old shard stands ten times as long in `platform` as in my runs. I expect that to be the copy of its 30,000 operators for the new shard, but have not profiled it.
+- About one new shard in three elects a follower first, which has opened its replica sooner, and is then handed over again.
+- A planned hand-over may go to a follower that is 16 entries behind.
+
 ## Compaction
 
 A move to the next generation of the catalog copied every row through the checkpoint's codec. In [MoveCost.java](experiments/MoveCost.java), with 668,000 devices, 57% of the time went to that copy, 29% to renumbering and 14% to preparing.
