@@ -63,6 +63,8 @@ The third row keeps the slowest silent device over 20 s. That position may begin
 | With a verdict for each shard | 18.9 s | 23.8 s; 26.0 s | 9.2 s | 7.3 s |
 | With the owner's rule in its first form, and the other work on backlogs and late shards | 22.8 s; 27.9 s | 22.5 s, 21.6 s; 22.5 s, 23.0 s | 10.0 s; 9.9 s | 4.6 s; 4.4 s |
 
+The owner's rule in its last form has unit tests, but no valid run. The second and third rows miss the target of 20 s.
+
 In the first run the sweep had passed before the storm began to end. In the others that end fell into the sweep's ten seconds, so a faster drain made the redraw later. At full size on six nodes the drain took 34 s, and the p99 of the silent was 17 s before any of this.
 
 ## Operators that are refused all positions
