@@ -82,25 +82,34 @@ class SoundOrderTest {
     assertThat(road.trip.count(Counter.LATE)).isZero();
   }
 
-  @Test
-  @KnownBug("untimed-restart-on-used-numbers-goes-deaf")
-  void alsoAtOneThatItHasUsed() {
-    assertHeardAgainFrom(9);
-  }
-
-  @Test
-  void andWhenItCountsThemAgainFromOne() {
-    assertHeardAgainFrom(1);
-  }
-
-  private void assertHeardAgainFrom(long firstSeq) {
+  /// The last count passes its old number in the yard.
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "1, 9, 1", "1, 9, 8", "5000, 5009, 1", "5000, 5009, 8", "1, 34, 1"})
+  void alsoAtOneThatItHasUsed(long oldSeq, long firstSeq, int batch) {
     road.zone("yard", 1_295, 1_725, ZoneRules.DEFAULT);
     for (int n = 0; n < 90; n++) {
       boolean isAfter = n >= 50;
-      long seq = isAfter ? firstSeq + n - 50 : 1 + n;
-      road.arrives(isAfter ? n + 10 : n, Trip.with(road.at(seq, 0, 21.5 * n), seq, ABSENT));
+      long seq = isAfter ? firstSeq + n - 50 : oldSeq + n;
+      road.arrives(
+          isAfter ? 60 + (n - 50) / batch * batch : n,
+          Trip.with(road.at(seq, 0, 21.5 * n), seq, ABSENT));
     }
     assertThat(road.visited()).containsExactly("yard");
+    assertThat(road.trip.count(Counter.RESTARTS)).isOne();
+  }
+
+  @Test
+  void butNotIfItOnlyRepeatsThem() {
+    road.zone("yard", 195, 425, ZoneRules.DEFAULT);
+    for (int n = 0; n < 50; n++) {
+      Position row = Trip.with(road.at(1 + n, 0, 21.5 * n), 1 + n, ABSENT);
+      road.arrives(n, row);
+      if (n >= 8 && n < 40) {
+        road.arrives(80 + n, row);
+      }
+    }
+    assertThat(road.visited()).containsExactly("yard");
+    assertThat(road.trip.count(Counter.RESTARTS)).isZero();
   }
 
   private void assertStaysIn(String zone) {

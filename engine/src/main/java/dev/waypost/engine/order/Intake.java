@@ -110,10 +110,11 @@ final class Intake {
         !ofBacklog
             && (ledger.recent.contains(hash)
                 || Copies.isHeld(world, device, ledger, fix, position));
+    boolean dismissed = Vetting.wasDismissed(fix, hash);
     boolean doubted =
         source != null
             && !known
-            && (Vetting.wasDismissed(fix, hash)
+            && (dismissed
                 || (verdict != null && Vetting.isUnusualRepeat(position, costs))
                 || vetting.doubts(device, position, source, costs));
     doubted |= source == null && !known && vetting.mayBeRetry(device, position, costs);
@@ -122,14 +123,15 @@ final class Intake {
       vetting.setAside(device, ledger, Doubted.Entry.of(fix, hash));
       return Taken.SET_ASIDE;
     }
-    boolean cleared = doubted && vetting.clears(verdict, source, position);
+    boolean cleared = doubted && vetting.clears(verdict, source, position, dismissed);
     source = cleared ? null : source;
     position.seen = source != null;
     position.contradicts = cleared && world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION);
     boolean certain = !cleared && !ofBacklog && Copies.isCertain(ledger, position, costs);
+    certain |= dismissed && position.timeless && position.seen; // It is not asked about twice.
     if (certain || known || (doubted && verdict == Verdict.COPY)) {
       past.dropCopiesBefore(device, ledger, position);
-      if (!Vetting.wasDismissed(fix, hash)) {
+      if (!dismissed) {
         past.dropCopy(device, ledger, fix, known ? null : source);
       }
       return Taken.DROPPED;

@@ -356,6 +356,7 @@ final class Past {
                             && Copies.isOfNoNewCount(ledger, run, costs)))
             .toList();
     copies.forEach(run -> drop(device, ledger, run));
+    copies.forEach(run -> new Vetting(world).noteDismissed(device, ledger, run, costs));
     return !copies.isEmpty();
   }
 

@@ -137,7 +137,7 @@ final class Vetting {
 
   /// Notes a position that was taken for a copy, because it fits a judged run.
   void noteDismissed(Ledger ledger, Fix fix, Run position, Costs costs) {
-    if (canBeLookedUp(position)
+    if ((canBeLookedUp(position) || mayCountAgain(ledger, position))
         && isUnusualRepeat(position, costs)
         && !holdsFault(ledger, costs)
         && position.arrivedAt >= ledger.retriesUntil) {
@@ -146,11 +146,37 @@ final class Vetting {
     }
   }
 
+  /// Whether a position with no time may be of a count that has gone back to used numbers. The
+  /// first of those is within reach of the last place.
+  private boolean mayCountAgain(Ledger ledger, Run position) {
+    Run front = requireNonNull(ledger.front());
+    return canBeLookedUpByNumber(position)
+        && position.fromPlace != front.toPlace
+        && (!ledger.dismissed.isEmpty()
+            || Trail.isInReach(front, position, position.cameAfterMillis(front)));
+  }
+
+  private boolean canBeLookedUpByNumber(Run position) {
+    return position.timeless
+        && world.has(Provision.A_FAULT_NEEDS_A_CONTRADICTION)
+        && world.askers.answered
+        && Run.isKnown(position.fromPlace);
+  }
+
+  /// The same for a run that was held in case the first number of a new count came with it.
+  void noteDismissed(Device device, Ledger ledger, Run run, Costs costs) {
+    if (canBeLookedUpByNumber(run)) {
+      run.fixes().forEach(fix -> noteDismissed(ledger, fix, Front.runOf(device, fix, 0), costs));
+    }
+  }
+
   /// Forgets those if a position shows that the device has not restarted. Sets them aside, and says
   /// so, if it would take the count on without having shown that.
   boolean questionsDismissed(Device device, Ledger ledger, Run position, Costs costs) {
     Run front = ledger.front();
-    if (front == null || position.byTime || !canBeLookedUp(position)) {
+    if (front == null
+        || position.byTime
+        || !(canBeLookedUp(position) || canBeLookedUpByNumber(position))) {
       return false;
     }
     if (position.firstSeq < front.lastSeq) {
@@ -178,7 +204,8 @@ final class Vetting {
     Run front = requireNonNull(ledger.front());
     long lostMillis = position.beatAfterMillis(front) - (position.fromMillis - front.toMillis);
     return position.firstSeq == front.lastSeq
-        || (lostMillis > Limits.CLOCK_TOLERANCE_MILLIS
+        || (!position.timeless
+            && lostMillis > Limits.CLOCK_TOLERANCE_MILLIS
             && ledger.dismissed.size() >= Patience.RELAPSE_POSITIONS);
   }
 
@@ -209,8 +236,13 @@ final class Vetting {
     if (dismissed.size() < Patience.RELAPSE_POSITIONS) {
       return Limits.NEVER;
     }
-    return dismissed.size() < LookUp.MOST_POSITIONS
-        ? dismissed.getFirst().fix().arrivedAt + Limits.OUTAGE_WAIT_MILLIS
+    Fix first = dismissed.getFirst().fix();
+    // With no times, nothing else shows a device to be live whose positions keep coming.
+    boolean keepComing =
+        !first.ownTime
+            && dismissed.getLast().fix().arrivedAt - first.arrivedAt > Limits.SMALL_GAP_WAIT_MILLIS;
+    return dismissed.size() < LookUp.MOST_POSITIONS && !keepComing
+        ? first.arrivedAt + Limits.OUTAGE_WAIT_MILLIS
         : Limits.LONG_AGO;
   }
 
@@ -244,10 +276,11 @@ final class Vetting {
   }
 
   /// Whether a verdict shows that a position is not from `source`. One that is not saved is not, if
-  /// that run [would be][#wouldBeSaved]. With no times, a look-up only shows copies.
-  boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position) {
+  /// that run [would be][#wouldBeSaved]. With no times, it takes another place under the same
+  /// number, among positions that the device has not gone on without.
+  boolean clears(@Nullable Verdict verdict, @Nullable Run source, Run position, boolean dismissed) {
     if (position.timeless && world.has(Provision.COPIES_PROVE_NO_COUNT)) {
-      return false;
+      return dismissed && verdict == Verdict.NEW;
     }
     return verdict == Verdict.NEW
         || (verdict == Verdict.ABSENT

@@ -139,9 +139,17 @@ public final class Comparison {
 
   private Verdict verdictOn(Sighting one) {
     Verdict verdict = likelyVerdictOn(one);
-    return verdict == Verdict.NEW && (fillsGapInCount(one) || hasRoomFor(one))
+    return verdict == Verdict.NEW
+            && (fillsGapInCount(one) || hasRoomFor(one) || hasUnusedNumber(one))
         ? Verdict.ABSENT
         : verdict;
+  }
+
+  /// With no times, places beside a number say nothing of it.
+  private boolean hasUnusedNumber(Sighting one) {
+    return lookUp.byNumber()
+        && all.getOrDefault(one.timeMillis(), List.of()).stream()
+            .noneMatch(saved -> saved.cameBefore(one));
   }
 
   private Verdict likelyVerdictOn(Sighting one) {
