@@ -132,7 +132,7 @@ final class UntimedRows {
         count = gap;
       } else if (count.get(row.seq()) != null
           || (!isLate && ledToRestart(count, came, at))
-          || (at >= risenUntil && risesAnew(count, came, at, gap != null))) {
+          || (at >= risenUntil && risesAnew(count, came, at))) {
         count = null;
       }
     } else {
@@ -176,20 +176,18 @@ final class UntimedRows {
   /// taken them for a backlog. They are if they run into a used number with another place. Unless
   /// they fill a gap, they also are if they end short of the count or came at its pace. If the
   /// count goes on after them, they must end far below it, and have its pace or outlast it.
-  private boolean risesAnew(UntimedCount count, List<SavedRow> came, int at, boolean fillsGap) {
+  private boolean risesAnew(UntimedCount count, List<SavedRow> came, int at) {
     SavedRow first = came.get(at);
     if (first.seq() > count.last().seq()) {
       return false;
     }
     SavedRow last = first;
-    boolean goesOn = false;
     for (risenUntil = at + 1; risenUntil < came.size(); risenUntil++) {
       SavedRow next = came.get(risenUntil);
       if (count.repeats(next) || (next.seq() == last.seq() && next.hasPlaceOf(last))) {
         continue;
       }
-      goesOn = next.seq() > count.last().seq();
-      if (goesOn
+      if (next.seq() > count.last().seq()
           || next.seq() <= last.seq()
           || next.position().epoch() != first.position().epoch()) {
         break;
@@ -202,10 +200,22 @@ final class UntimedRows {
     long steps = count.stepsAbove(last.seq());
     boolean isFar = steps > UntimedCount.NEAR_STEPS;
     boolean isLive = count.hasPaceOf(first, last);
-    return !fillsGap
-        && (goesOn
+    return !count.spans(first.seq())
+        && (goesOn(count, came, risenUntil)
             ? isFar && (isLive || came.getLast().seq() <= count.last().seq())
             : steps > SavedRow.STEP || isLive);
+  }
+
+  /// Whether a count has its next position before any other reaches its numbers. More of a backlog
+  /// may come in between.
+  private static boolean goesOn(UntimedCount count, List<SavedRow> came, int from) {
+    return came.subList(from, came.size()).stream()
+        .limit(UntimedCount.NEAR_STEPS)
+        .filter(row -> !count.repeats(row))
+        .filter(row -> count.spans(row.seq()) || row.seq() > count.last().seq())
+        .findFirst()
+        .filter(row -> !count.spans(row.seq()))
+        .isPresent();
   }
 
   private @Nullable SavedRow place(SavedRow row) {

@@ -19,6 +19,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -147,6 +148,31 @@ class SoundClocksTest extends WithVan {
       assertThat(Jobs.preview(shard, van.job())).isEqualTo(Jobs.Preview.NOTHING);
     }
     assertThat(van.visits()).containsExactly("5 to 10", "25 to 30");
+    assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
+  }
+
+  /// When each comes, in seconds, or `-` if it is lost. One backlog comes newest first, with a
+  /// hole, from before the first position. The other trickles into its gap at the pace of live
+  /// ones.
+  @ParameterizedTest
+  @CsvSource({
+    "250.3 250.2 - - - 250.1 250 210 240 270 300 330 360 390",
+    "0 110 120 130.1 140.1 150 160 170 180 190 345 1564 345 130 140 1564 160.1"
+  })
+  void withNoTimesAPartOfABacklogIsNoNewCount(String arrivals) throws IOException {
+    String[] seconds = arrivals.split(" ");
+    List<Delivery> all =
+        deliveries(
+            trip(seconds.length, 0),
+            Sends.SEQ,
+            0,
+            i ->
+                seconds[i].equals("-")
+                    ? -SECOND
+                    : Math.round(SECOND * Double.parseDouble(seconds[i])));
+    shard.edit(DOCK);
+    shard.deliver(all.stream().filter(each -> each.millis() > minute(0)).toList()).settle();
+    assertThat(shard.visits()).hasSize(1);
     assertThat(Unjudged.since(shard.record.notes, OPERATOR, 0)).isEmpty();
   }
 
