@@ -99,6 +99,19 @@ class SoundOrderTest {
   }
 
   @Test
+  @KnownBug("untimed-restart-on-used-numbers-goes-deaf")
+  void alsoIfItLosesItsOldLastNumber() {
+    road.zone("yard", 5_050, 5_250, ZoneRules.DEFAULT);
+    for (int n = 0; n < 70; n++) {
+      long seq = n < 50 ? 1 + n : n - 4;
+      if (n != 54) {
+        road.arrives(n < 50 ? 5 * n : 5 * n + 30, Trip.with(road.at(seq, 0, 100 * n), seq, ABSENT));
+      }
+    }
+    assertThat(road.visited()).containsExactly("yard");
+  }
+
+  @Test
   void butNotIfItOnlyRepeatsThem() {
     road.zone("yard", 195, 425, ZoneRules.DEFAULT);
     for (int n = 0; n < 50; n++) {

@@ -4,7 +4,9 @@ import dev.waypost.engine.tick.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /// Where a track goes on without a break, once it is sorted by time. A clock that leaps leaves a
@@ -17,12 +19,18 @@ final class Continuity {
   /// The last time of each unbroken part, by its first.
   private final NavigableMap<Long, Long> parts = new TreeMap<>();
 
+  /// The times after which more than a few positions are missing.
+  private final NavigableSet<Long> holes = new TreeSet<>();
+
   /// @param positions in any order
   Continuity(List<SavedRow> positions) {
     rows = LoneCopies.leftOut(positions);
     long[] steps = IntStream.range(1, rows.size()).mapToLong(this::stepMillis).sorted().toArray();
     usualMillis = steps.length == 0 ? 0 : steps[steps.length / 2];
     for (int first = 0, end = 1; end <= rows.size(); end++) {
+      if (end < rows.size() && stepMillis(end) > (SavedRow.STEP + 1) * usualMillis) {
+        holes.add(rows.get(end - 1).timeMillis());
+      }
       if (end == rows.size() || !goesOnTo(end)) {
         parts.put(rows.get(first).timeMillis(), rows.get(end - 1).timeMillis());
         first = end;
@@ -43,6 +51,11 @@ final class Continuity {
         && to.timeMillis() <= part.getValue()
         && SavedRow.AS_TAKEN.compare(from, to) < 0
         && (from.timeMillis() < to.timeMillis() || to.countsOnFrom(from));
+  }
+
+  /// The same with no hole between them either, as when a backlog has come whole.
+  boolean leadsClosely(SavedRow from, SavedRow to) {
+    return leads(from, to) && holes.subSet(from.timeMillis(), to.timeMillis()).isEmpty();
   }
 
   private boolean goesOnTo(int at) {

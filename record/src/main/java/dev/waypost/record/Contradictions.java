@@ -43,9 +43,6 @@ final class Contradictions {
     if (came.length > 0 && !isLedUpTo(came[0])) {
       add(rows.getFirst(), rows.get(came[0]));
     }
-    if (rows.stream().allMatch(row -> row.seq() != ABSENT)) {
-      unrefuted.removeIf(step -> !bearOut(step)); // The counter puts those before the newest too.
-    }
   }
 
   boolean bearOut(Fault suspected) {
@@ -123,13 +120,14 @@ final class Contradictions {
       if (came[i] >= newest) {
         newest = came[i];
       } else if (bestLeadFrom[i] < rows.get(newest).leadMillis() - Limits.CLOCK_TOLERANCE_MILLIS) {
-        boolean leadsOn = track.leads(row, rows.get(newest));
-        if (!leadsOn && newest != left && followEachOther(came, i, newest)) {
-          unrefuted.add(Fault.between(row, rows.get(newest)));
+        if (newest != left && !track.leadsClosely(row, rows.get(newest))) {
+          left = newest;
+          if (followEachOther(came, i, newest)) {
+            unrefuted.add(Fault.between(row, rows.get(newest)));
+          }
         }
-        left = leadsOn ? left : newest;
         if (row.seq() == ABSENT
-            && !(leadsOn && came[i] > came[0] && goesOnTo(came[i]))
+            && !(came[i] > came[0] && goesOnTo(came[i]) && track.leads(row, rows.get(newest)))
             && came.length - i >= Limits.RESET_POSITIONS
             && !row.cameWith(rows.get(came[came.length - 1]))) {
           add(row, rows.get(newest));

@@ -131,6 +131,19 @@ class SetBackClockTest {
     assertThat(receivedMillis()).isEmpty();
   }
 
+  @Test
+  @KnownBug("erasure-by-a-slow-clock")
+  void andIfItReachesTheShardOnceTheyAreRightItTakesWhatCameBefore() throws IOException {
+    send(shard.nowMillis);
+    leap(-ERROR);
+    Erasure order = order();
+    leap(ERROR);
+
+    shard.erase(order);
+
+    assertThat(receivedMillis()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void noSequenceOfWrongClocksNarrowsAnErasure(int seed) throws IOException {
