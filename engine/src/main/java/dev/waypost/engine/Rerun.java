@@ -4,6 +4,7 @@ import static dev.waypost.model.Position.ABSENT;
 
 import dev.waypost.engine.order.Sequencer;
 import dev.waypost.engine.pipeline.Pipeline;
+import dev.waypost.engine.recall.KeptTracks;
 import dev.waypost.engine.sequence.Fix;
 import dev.waypost.engine.sequence.Pace;
 import dev.waypost.engine.state.Device;
@@ -183,6 +184,10 @@ public final class Rerun {
 
   /// Has a position arrive, and returns false if that made the engine doubt a time or an order.
   public boolean add(Position position, long millis, long catalogVersion) {
+    if (position.timeMillis() == ABSENT && engine.count(Counter.POSITIONS) == 0) {
+      // With no times, only a look-up tells a restart onto used numbers from a retry.
+      engine.recalls().answerFrom(new KeptTracks(Spill.HEAP));
+    }
     long late = engine.count(Counter.LATE);
     passEdits(millis, catalogVersion);
     row.add(position);

@@ -18,7 +18,7 @@ class UntimedRestartTest extends WithVan {
   private static final int RESTARTS_AT = 24;
 
   @ParameterizedTest(name = "from {0}, and then from {1}")
-  @CsvSource({"1, 0", "1, 1", "10, 1", "500, 1", "100000, 1"})
+  @CsvSource({"1, 0", "1, 1", "1, 9", "500, 510", "10, 1", "500, 1", "100000, 1"})
   void itsVisitsKeepTheirTimes(int first, int again) throws IOException {
     List<Position> trip = trip(54, 10, 31, 37, 47);
     List<Delivery> all = new ArrayList<>();

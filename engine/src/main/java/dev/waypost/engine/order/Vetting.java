@@ -151,6 +151,7 @@ final class Vetting {
   private boolean mayCountAgain(Ledger ledger, Run position) {
     Run front = requireNonNull(ledger.front());
     return canBeLookedUpByNumber(position)
+        && front.timeless
         && position.fromPlace != front.toPlace
         && (!ledger.dismissed.isEmpty()
             || Trail.isInReach(front, position, position.cameAfterMillis(front)));
