@@ -160,7 +160,7 @@ class SoundClocksTest extends WithVan {
     "0 110 120 130.1 140.1 150 160 170 180 190 345 1564 345 130 140 1564 160.1"
   })
   void withNoTimesAPartOfABacklogIsNoNewCount(String arrivals) throws IOException {
-    String[] seconds = arrivals.split(" ");
+    String[] seconds = arrivals.split(" ", -1);
     List<Delivery> all =
         deliveries(
             trip(seconds.length, 0),
