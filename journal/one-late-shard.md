@@ -39,7 +39,17 @@ With the alerts that awaited a gap, the p99 of the row in bold is 3.2 s, as in a
 
 So the client by itself mends the typical alert and not the p99, and the nodes by themselves mend neither once an old client's window is full.
 At this scale the credit does not run out, so only `LateShardTest` shows what that change gains, and only `PipeTest` that of the relays.
-With 48 shards the four cores were full, and alerts took 1.5 s before the stop. During it the typical one took 1,439 ms without the change to the feed and 627 ms with it, which is one noisy pair.
+
+With 48 shards, at scale 0.02, **the target was missed**. These ran at the lowest priority beside other tests, and the typical alert took 450 ms before the stop.
+
+| 48 shards, seed 8107 | Typical | p99 | The usual second's p99 |
+|---|---|---|---|
+| Without the change to the feed | 1,119 | 1,575 | 1,500 |
+| With it | 433 | 1,615 | 600 |
+
+Its p99 comes from seconds at both ends of the stop, and single seconds before the stop were as slow, so I cannot tell the product's part from the machine's. An earlier pair on four full cores had 1,391 and 551 ms as typical, and a p99 of 2.2 and 2.3 s.
+
+The fault test held promise 6 in two runs. Seed 8110 had kills, a freeze, a cut and a join. Seed 8111 had five nodes that lost two at a time, and a client patched to a window of 8 KiB.
 
 ## What one thread can be promised
 
