@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
@@ -51,6 +52,7 @@ class ErraticStoreIT {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final String ARCHIVE = "s3://" + S3Server.BUCKET + "/history";
   private static final String BACKUP = "s3://" + S3Server.BUCKET + "/saved";
+  private static final Pattern FINISHED = Pattern.compile("acknowledged before (\\S+Z)");
 
   /// Each van has five visits to the depot and one that is open, and as many to the yard round it.
   private static final int RECOMPUTED_VISITS = 12 * FLEET.size();
@@ -82,13 +84,13 @@ class ErraticStoreIT {
             history(http).stream().filter(item -> !isErased(item)).map(JsonNode::toString).toList();
         shell.use(cluster).lines("waypost retention --keep-local 2s --archive " + ARCHIVE);
 
-        Process backups = shell.start("exec waypost backup --every 5s " + BACKUP).process();
+        Shell.Job backups = shell.start("exec waypost backup --every 5s " + BACKUP);
         try {
-          awaitNewBackup();
+          awaitNewBackup(backups);
           workThroughFaults(cluster, store, http);
-          awaitNewBackup();
+          awaitNewBackup(backups);
         } finally {
-          backups.destroyForcibly().waitFor();
+          backups.process().destroyForcibly().waitFor();
         }
         assertAnswers(kept, http);
         assertNothingIsLeft(cluster);
@@ -164,8 +166,13 @@ class ErraticStoreIT {
     return "\"from\": \"%s\", \"to\": \"%s\"".formatted(timeOf(fromSeq), timeOf(toSeq));
   }
 
-  private static void awaitNewBackup() {
+  /// Its list appears before the earlier backup's files are deleted, and its message after that.
+  private static void awaitNewBackup(Shell.Job backups) {
     Instant now = Instant.now();
+    eventually(
+        () ->
+            assertThat(FINISHED.matcher(Files.readString(backups.err())).results())
+                .anyMatch(message -> Instant.parse(message.group(1)).isAfter(now)));
     eventually(
         () ->
             assertThat(Instant.parse(Backup.read(new BucketStore(BACKUP)).takenAt())).isAfter(now));
