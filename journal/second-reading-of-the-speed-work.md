@@ -2,8 +2,8 @@
 
 Subject: Tests. Status: current.
 
-A model that had not written the changes read every change to an existing test, helper, checker, workload, ceiling and CI script between c3f3c2e8 and 94c8deab. It ran nothing.
-No seed was dropped, no time-out was lengthened and no ceiling was raised. Some tests ask for less, as follows.
+A model that had not written the changes read every change to an existing test, helper, checker, workload, ceiling and CI script between c3f3c2e8 and 2d5715a9. It ran nothing.
+No seed was dropped, no time limit was raised and no ceiling was raised. Some tests ask for less, as follows.
 
 ## `SleeperTest` asks for less, and the new rule can give a wrong alert
 
@@ -29,6 +29,7 @@ If the edit deletes the yard's own zone instead, the true exit at position 8 giv
 | `ReferenceModel`, `ReferencePairs` | The comparison is as strict. They copy the engine's new rules for one jump and for losses in a backlog, so there they show only agreement, and cannot object to the trip above |
 | `WaitsIT` | Stricter in this range. Just before it, 76817e7f swapped the erased van for another device. The van's case is back, but as an expected failure, so what once passed is now an open bug |
 | `StampClockTest` | Unchanged in this range. In 76817e7f, the date of the entry by a wrong clock came to be checked just after the step, and no longer 11 hours on. That follows the new rule and is weaker. The same commit added 200 seeded sequences |
+| `ErraticStoreIT` | Its checks and seed are the same, but after a failure it kills the backup later, once that has tidied up. The old test asked too much of an unfinished backup. One that is killed sooner leaves erased positions in the bucket, and this test does not show that the next one deletes them |
 | The benchmark | Its checker, workloads and old figures are unchanged. The two new figures are kinder: `storm_whole_last_alert_ms` covers one storm device in six, and `redraw_silent_p99_ms` leaves out the slowest. Neither may stand in for `storm_last_alert_ms` or `redraw_silent_max_ms` |
 
 ## As strict, or stricter
