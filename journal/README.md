@@ -76,6 +76,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 | Entry | Status |
 |---|---|
+| [A backlog as one run gains a twelfth, and not a half](a-backlog-as-one-run.md) | Current |
 | [Testing shapes in the look-ahead gains nothing](answers-in-the-look-ahead.md) | Current |
 | [Laying out four million devices](engine-memory.md) | Current |
 | [Episodes in flat cells](flat-episodes.md) | Current |
@@ -136,10 +137,12 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The replicated log: Ratis, with our own transport and checkpoints](replicated-log.md) | Current |
 | [Restarts, returns and splits at the full load](restarts-and-splits-at-full-load.md) | Current |
 | [Saves between checkpoints, and fewer checkpoints for keepers](saves.md) | Current |
+| [Splits in turns and in the background](splits-in-the-background.md) | Current |
 | [A split hands its slices over](splits.md) | Current |
 | [A stale owner cannot alert, because it cannot commit](stale-owners.md) | Current |
 | [The slowest alerts of a thaw and of a lost rack](thaws-and-lost-racks.md) | Current |
 | [Knowing what is on disk](what-is-on-disk.md) | Current |
+| [Where a restart's time goes](where-a-restart-goes.md) | Current |
 | [Followers rest on a busy shard](who-evaluates.md) | Superseded by [fixed-roles](fixed-roles.md) |
 
 ## Membership and upgrades
@@ -169,12 +172,15 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [Each kind of load at its limit](everything-at-its-limit.md) | Current |
 | [A wait runs down only on evidence](evidence-for-waits.md) | Current |
 | [Garbage is charged what it costs](garbage-is-metered.md) | Current |
+| [A late shard, and senders over HTTP, MQTT and Kafka](late-shards-and-the-other-ways-in.md) | Current |
 | [One plan of a node's memory](memory-plan.md) | Current |
 | [Metering the judging](metered-judging.md) | Current |
+| [One late shard holds up no other](one-late-shard.md) | Current |
 | [One rule for our delay](our-delay.md) | Current |
 | [Overload: refusing is not free](overload.md) | Current |
 | [Queues that we cause at senders which do not report them](queues-that-we-cause.md) | Current |
 | [What a backlog costs a whole node](the-cost-of-a-backlog.md) | Current |
+| [Who is last in a storm, and which waits may end sooner](who-is-last-in-a-storm.md) | Current |
 
 ## History and backups
 
@@ -255,6 +261,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [From 6 to 100 machines: what held, and what did not](many-nodes.md) | A record of runs |
 | [How the benchmark measures](measuring.md) | Current |
 | [The platform at full size](platform-at-full-size.md) | A record of runs |
+| [The platform before 0.7.0](platform-before-0.7.0.md) | A record of runs |
 | [The platform for twenty minutes, an aged fleet, and 24 nodes](platform-for-twenty-minutes.md) | A record of runs |
 | [The platform on twelve machines, and 6 nodes against 24](platform-on-twelve-machines.md) | A record of runs |
 | [The platform workload](platform-workload.md) | Current |
@@ -262,6 +269,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [A fleet that misbehaves](rough-workload.md) | Current |
 | [Settings of the JVM in the main number's own run](settings-of-the-jvm.md) | Current |
 | [A simulator that stores nothing, and a truth that can be argued with](simulator-and-truth.md) | Current |
+| [The storm on six nodes](the-storm-on-six-nodes.md) | A record of runs |
 | [Two figures that looked like held positions](two-misleading-figures.md) | A record of runs |
 | [Where the time of the main job goes](where-the-time-goes.md) | A record of runs |
 
@@ -284,6 +292,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 | [The finders' scripts before release 0.5.0](scripts-before-0.5.0.md) | A record of runs |
 | [The finders' scripts before release 0.6.0](scripts-before-0.6.0.md) | A record of runs |
 | [A second reading of the fixes of 0.6.0](second-reading-of-the-fixes.md) | A record of runs |
+| [A second reading of the tests that the speed work changed](second-reading-of-the-speed-work.md) | Current |
 | [Tests on a busy host](tests-on-a-busy-host.md) | Current |
 | [The gate of sound trips](the-gate-of-sound-trips.md) | Current |
 | [Tests that got weaker](weakened-tests.md) | Current |
@@ -294,7 +303,6 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 [bugs/](bugs/) has a file for each. These are open:
 
 - [a late backlog with no `seq`, or no times, can pass for live](bugs/a-backlog-at-its-own-pace-passes-for-live.md)
-- [a keeper and a standby stayed on different checkpoints](bugs/a-keeper-and-a-standby-stay-on-different-checkpoints.md)
 - [Two reads can look into every object of the archive](bugs/archive-is-read-whole.md)
 - [A busy catalog runs out of numbers](bugs/busy-catalog-runs-out-of-numbers.md)
 - [A busy node corrects single late positions up to an hour late](bugs/busy-node-corrects-late.md)
@@ -313,18 +321,20 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Noise near an edge gave wrong visits and lingers](bugs/k7-noise-near-an-edge.md)
 - [Open after a crash: with many refused devices, a new Kafka reader saves rows again](bugs/kafka-many-refused-devices-repeat-rows.md)
 - [large requests still end a node with a small heap](bugs/large-requests-still-end-a-small-node.md)
+- [A parked device whose last position jumped got an edit only after an hour](bugs/last-position-that-jumped-hides-an-edit.md)
+- [a late operator's devices are woken in vain](bugs/late-operators-timers-wake-in-vain.md)
+- [One late shard made the alerts of all shards late](bugs/late-shard-holds-up-every-sender.md)
 - [A move within a rack makes its shard depend on that rack for a second](bugs/move-within-rack-depends-on-it.md)
 - [at QoS 1 or 2, a device over a limit holds up the others on its MQTT connection](bugs/mqtt-limit-stops-connection.md)
 - [Stalled MQTT uploads held up live positions](bugs/mqtt-stalled-uploads-stop-live-positions.md)
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
-- [After all nodes were down, waits stand for the outage a second time](bugs/outage-is-stood-for-twice.md)
 - [a recomputation that is applied while the clocks are ahead holds up later ones](bugs/recomputation-by-a-fast-clock.md)
 - [One refused tracker made punctual fleets raise `silent`](bugs/refusal-at-a-limit-raises-false-silent.md)
 - [Every checkpoint writes every remembered outage again](bugs/remembered-outages-fill-checkpoints.md)
 - [A removal's episode tells the erased visit's zone](bugs/removal-tells-erased-zone.md)
 - [A restore stops when its backup is replaced](bugs/restore-stops-when-backup-is-replaced.md)
-- [a review undoes the reboot of a tracker that sends batches](bugs/review-undoes-a-batch-trackers-reboot.md)
+- [A review undid the reboot of a tracker that sends batches](bugs/review-undoes-a-batch-trackers-reboot.md)
 - [A row with no `seq` among numbered ones was never judged](bugs/rows-with-no-seq-among-numbered-ones.md)
 - [Over slow links a large post failed on every try, and was stored again each time](bugs/slow-link-large-post-always-503.md)
 - [A visit within a small gap gets no alerts after a minute](bugs/small-gaps-log-no-visit-after-a-minute.md)
@@ -332,5 +342,5 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [An outage of the archive holds up a device's live alerts](bugs/store-outage-holds-live-alerts.md)
 - [the engine and its reference model differ on one epoch](bugs/the-engine-and-its-model-differ-on-an-epoch.md)
 - [with no `seq`, four gaps in a row hide a fifth](bugs/two-gaps-become-the-usual-interval.md)
-- [a tracker with no times that restarts onto used numbers is not heard](bugs/untimed-restart-on-used-numbers-goes-deaf.md)
+- [A tracker with no times that restarted onto used numbers was not heard](bugs/untimed-restart-on-used-numbers-goes-deaf.md)
 - [a very wide or an unnamed gateway holds up other operators' waits](bugs/wide-or-unnamed-gateway-holds-up-others.md)

@@ -261,8 +261,8 @@ public final class Server implements AutoCloseable {
     Gauge.builder("waypost.credit.held.bytes", credit, Credit::heldBytes)
         .description("Positions that this node has let in and not yet answered")
         .register(registry);
-    Gauge.builder("waypost.credit.waiting", credit, Credit::waiting)
-        .description("Connections that are not being read for lack of credit")
+    Gauge.builder("waypost.credit.waiting", credit, Credit::heldBack)
+        .description("Connections that are not being read for lack of credit, and late shards")
         .register(registry);
     new ProcessorMetrics().bindTo(registry);
     new JvmMemoryMetrics().bindTo(registry);

@@ -90,6 +90,18 @@ class LateShardTest {
   }
 
   @Test
+  void itShowsAsOverloadThoughEveryConnectionIsRead() {
+    handOn(OTHER).answered(null);
+    List<Credit.Grant> stuck = fill(LATE);
+    pass(600);
+    assertThat(credit.waiting()).isZero();
+    assertThat(credit.heldBack()).isOne();
+
+    stuck.forEach(grant -> grant.answered(null));
+    assertThat(credit.heldBack()).isZero();
+  }
+
+  @Test
   void aNewStreamStillGetsInAsFarAsMemoryAllows() {
     handOn(OTHER).answered(null);
     fill(LATE);

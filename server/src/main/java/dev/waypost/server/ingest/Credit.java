@@ -489,6 +489,17 @@ public final class Credit {
     return accounts.values().stream().mapToInt(account -> account.waiting.size()).sum();
   }
 
+  /// The same, and one for each late shard. Its senders are held back though they are read.
+  public synchronized int heldBack() {
+    long late =
+        accounts.entrySet().stream()
+            .filter(each -> each.getValue().apart && !each.getValue().holding.isEmpty())
+            .map(each -> each.getKey().lateShard())
+            .distinct()
+            .count();
+    return waiting() + (int) late;
+  }
+
   /// Lets time pass, and returns what this node is holding up.
   public synchronized List<Holdup> tick() {
     long nowNanos = clock.getAsLong();
