@@ -126,6 +126,7 @@ final class Replica {
             .setStateMachine(applier)
             .setProperties(RatisSettings.forFolder(folder.root()))
             .setParameters(parameters)
+            .setThreadGroup(new QuietEnd(name))
             .build();
     division = server.getDivision(groupId);
     ElectionTimer.goBy(division, timeouts);
