@@ -329,6 +329,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 - [Stalled MQTT uploads held up live positions](bugs/mqtt-stalled-uploads-stop-live-positions.md)
 - [history that is already past a new retention of under 8 hours stays too long](bugs/new-retention-keeps-old-history.md)
 - [A revoked key read and sent positions through a node that had just thawed](bugs/ops-revoked-key-reads-through-thawed-node.md)
+- [A reclassify comes back to every silent device while one is held up](bugs/reclassify-returns-to-every-device.md)
 - [a recomputation that is applied while the clocks are ahead holds up later ones](bugs/recomputation-by-a-fast-clock.md)
 - [One refused tracker made punctual fleets raise `silent`](bugs/refusal-at-a-limit-raises-false-silent.md)
 - [Every checkpoint writes every remembered outage again](bugs/remembered-outages-fill-checkpoints.md)

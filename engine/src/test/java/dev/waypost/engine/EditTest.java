@@ -435,6 +435,18 @@ class EditTest {
   }
 
   @Test
+  @KnownBug("reclassify-returns-to-every-device")
+  void askingReclassifiesADeviceOnceThoughAnotherIsHeldUp() {
+    trip.send(Position.of(OPERATOR, "van", 1, trip.wallMillis, FAR.lat(), FAR.lon()));
+    long edit = trip.stay(IN, 6).seconds(125).edit(MOVED);
+    trip.send(Position.of(OPERATOR, "van", 31, trip.wallMillis, FAR.lat(), FAR.lon()));
+    trip.engine.reclassify(OPERATOR, edit);
+    trip.seconds(0).expect(ENTERED, "exit A 6 r2 zone_edit presumed");
+    trip.engine.takeOutcome();
+    assertThat(trip.seconds(2).engine.outcome().reclassifications()).isEmpty();
+  }
+
+  @Test
   void oneThatHasBeenSilentForAnHourIsNotAwaited() {
     trip.stay(IN, 6).sleep(ofMinutes(61)).edit(MOVED);
     trip.seconds(10).expect(ENTERED, "exit A 6 r2 zone_edit presumed");

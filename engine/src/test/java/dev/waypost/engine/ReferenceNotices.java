@@ -82,11 +82,19 @@ final class ReferenceNotices {
   }
 
   /// Silent and resumed alternate, and speeding lies within its episode.
-  static void checkPromises(List<Alert> alerts) {
+  ///
+  /// @param retirements as `operator/device`. Each can end one silence with no alert.
+  static void checkPromises(List<Alert> alerts, List<String> retirements) {
+    List<String> unused = new ArrayList<>(retirements);
     for (List<Alert> pair : Replica.byPair(alerts).values()) {
       String open = "";
       for (Alert alert : pair) {
         boolean opens = alert.type() == Alert.Type.ENTER || alert.type() == Alert.Type.SILENT;
+        if (alert.type() == Alert.Type.SILENT
+            && !open.isEmpty()
+            && unused.remove(alert.operator() + "/" + alert.device())) {
+          open = "";
+        }
         if (alert.type().isNotice()) {
           assertThat(open).as("open before %s", alert).isEqualTo(opens ? "" : alert.episode());
         }

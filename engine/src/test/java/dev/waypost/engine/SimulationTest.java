@@ -897,8 +897,12 @@ class SimulationTest {
 
   /// Each id once; enter, at most one linger, exit; no step back in sequence or in revision.
   static void checkPromises(List<Alert> alerts) {
+    checkPromises(alerts, List.of());
+  }
+
+  static void checkPromises(List<Alert> alerts, List<String> retirements) {
     assertThat(alerts.stream().map(Alert::id)).doesNotHaveDuplicates();
-    ReferenceNotices.checkPromises(alerts);
+    ReferenceNotices.checkPromises(alerts, retirements);
     for (List<Alert> pair : Replica.byPair(ofVisits(alerts)).values()) {
       assertThat(pair.getFirst().type()).isEqualTo(Alert.Type.ENTER);
       for (int i = 1; i < pair.size(); i++) {

@@ -43,6 +43,16 @@ class SlicesSimulationTest {
     forEach(Story.seeds(6), seed -> compareReplicas(storyOf(seed, Trouble.EXTREMES), seed));
   }
 
+  @Test
+  void aTimeInOurFutureHoldsUpNoDevice() throws IOException {
+    compareWithOneEngine(storyOf(1020, Trouble.NONSENSE), 1020);
+  }
+
+  @Test
+  void aSilentDeviceThatIsRetiredAndComesBackCanFallSilentAgain() throws IOException {
+    compareReplicas(storyOf(1067, Trouble.EXTREMES), 1067);
+  }
+
   private static Story storyOf(long seed, Trouble trouble) {
     var story = new Story(seed, trouble);
     return switch ((int) (seed % 3)) {
@@ -134,12 +144,16 @@ class SlicesSimulationTest {
             .collect(groupingBy(each -> each.second() / stride, mapping(Arrival::sent, toList())));
     int splitsAt = random.nextInt(Story.SECONDS) / stride * stride;
     int ticksBehind = 0;
+    List<String> retirements = new ArrayList<>();
     for (int second = 0; second < Story.SECONDS + 300; second += stride) {
       Tick tick = strained(second, stride, zones.versionAt(second), random);
       Position retired =
           random.nextInt(100) == 0
               ? story.arrivals.get(second % story.arrivals.size()).sent()
               : null;
+      if (retired != null) {
+        retirements.add(retired.operator() + "/" + retired.device());
+      }
       for (List<SlicedReplica> replicas : shards) {
         for (SlicedReplica each : replicas) {
           each.apply(tick, byTick.getOrDefault(second / stride, List.of()));
@@ -185,7 +199,7 @@ class SlicesSimulationTest {
       alerts.addAll(replicas.getFirst().alerts());
     }
     assertThat(alerts.stream().map(Alert::id)).isNotEmpty().doesNotHaveDuplicates();
-    checkPromises(alerts);
+    checkPromises(alerts, retirements);
   }
 
   private static Tick strained(int second, int stride, long version, Random random) {

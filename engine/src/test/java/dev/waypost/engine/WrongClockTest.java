@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.waypost.engine.tick.Counter;
 import dev.waypost.engine.tick.Limits;
+import dev.waypost.engine.tick.Tick;
+import dev.waypost.geo.grid.IndexOptions;
 import dev.waypost.geo.shape.Shape;
 import dev.waypost.geo.zone.Zone;
 import dev.waypost.model.Alert;
@@ -22,6 +24,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -549,6 +553,30 @@ class WrongClockTest {
         withoutSeq(join(trip.record(OUT, 20), trip.record(IN, 10), trip.record(last, 20)));
     List<Alert> once = trip.strict().live(sent).alerts();
     assertThat(trip.trickle(sent.subList(10, 40), 5).alerts()).isEqualTo(once);
+  }
+
+  /// This tracker has no `seq`. It gives one time that is 1,000 s ahead, and after two minutes of
+  /// silence a shuffled backlog. From second 201 on it is live, and drives through several zones.
+  @Test
+  void livePositionsAreNoBacklogOfTheHoleBeforeATimeInOurFuture() {
+    var story = new Story(1020, Story.Trouble.NONSENSE);
+    var replica = new Replica(story, IndexOptions.DEFAULT);
+    List<Story.Arrival> own =
+        story.arrivals.stream()
+            .filter(each -> each.sent().operator().equals("strict"))
+            .filter(each -> each.sent().device().equals("d3"))
+            .toList();
+    for (int second = 0; second < 400; second++) {
+      int now = second;
+      long version = replica.versionAt(now);
+      replica.apply(
+          new Tick(Story.millis(now), 1_000, version, Map.of(), Set.of(), Tick.Portion.UNMETERED),
+          own.stream().filter(each -> each.second() == now).toList());
+    }
+    assertThat(replica.finish())
+        .filteredOn(alert -> alert.type() == Alert.Type.ENTER && !alert.has(Alert.LATE))
+        .extracting(alert -> alert.zone() + " " + Story.secondOf(alert.timeMillis()))
+        .contains("z2 201", "z1 206", "z2 211", "z2 226", "z1 246", "z2 256");
   }
 
   @Test

@@ -32,7 +32,22 @@ record Relapse(
   }
 
   private boolean isProven() {
-    return behind.stream().anyMatch(this::contradicts) || (comeLive() && !goOnWithBacklog());
+    return behind.stream().anyMatch(run -> contradicts(run) || isBackFromOurFuture(run))
+        || (comeLive() && !goOnWithBacklog());
+  }
+
+  /// A time in our future leaves a hole that has our present in it. Positions that come live by our
+  /// own clock are no part of that hole's backlog.
+  private boolean isBackFromOurFuture(Run run) {
+    if (!Pace.isLive(run.pace)
+        || !isSetRight(run)
+        || sound.front().toMillis <= costs.wallMillis() + Limits.CLOCK_TOLERANCE_MILLIS) {
+      return false;
+    }
+    Slot hole = sound.holeOf(run);
+    return hole != null
+        && hole.before != null
+        && Pace.isOurs(hole.before.pace, Limits.CLOCK_TOLERANCE_MILLIS);
   }
 
   /// Whether they lie in a hole whose backlog was coming just before. That may have any pace.
