@@ -243,6 +243,7 @@ It tells of the code as it then was. [experiments/](experiments/) has the progra
 
 | Entry | Status |
 |---|---|
+| [The storm, the main number, a new node and a restart: 0.7.0 beside 0.6.0](0.7.0-beside-0.6.0.md) | A record of runs |
 | [The baseline, and what changed after it](baseline.md) | A record of runs |
 | [0.6.0 beside Flink with Kafka, and its other ways in and out](beside-the-peers-and-0.5.0.md) | A record of runs |
 | [Where the audit's calm p99 comes from](calm-p99-of-the-audit.md) | A record of runs |
