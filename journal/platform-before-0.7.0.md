@@ -10,6 +10,12 @@ They were written down before the machines were taken. The target names twelve n
 2. What holds up the slowest alerts in the cold start, in the splits and at the loss of a rack?
 3. What is left of that after the work on windows, splits and starts?
 
+## The answers
+
+1. The plan carried the load, but at first refused a job zone after a rack's loss. Since that was fixed it has refused nothing. It still gives up some standbys, and costs no speed that these runs could show.
+2. Splits no longer hold alerts up for long. The first ten seconds, slow machines and the loss of a rack do.
+3. In [the last run](#run-11-after-the-work-on-speed) the p99 was under 1 s in ten slices of twelve, and in all outside the rack's loss. **Both targets are still missed:** the cold start has a p99 of seconds, and the lost rack's slowest alert took 14 s.
+
 ## Method
 
 It is that of [the runs of twenty minutes](platform-for-twenty-minutes.md#method), with default settings, but the load lasts for 660 s, since these disks had 24 GB free. A rack is cut off for 40 s.
@@ -59,3 +65,44 @@ No collection was full, and no generator was refused anything. The stalls were t
 - At 545 s one survivor's disk stood still for about 10 s. With a rack lost, its shards had no majority without it.
 
 Splits are no longer what is late, so I did not try founding with 48 shards, and the default stays.
+
+## Run 11: after the work on speed
+
+The build is 77cadc3f, with seed 7821. The rack was cut off at 547 s. The generators' receivers shut connections beyond 10,000 and not 12,800, to keep files of their own. The hosts stole 3 cores, against 10 in run 9, so these machines were kinder.
+
+Promises 1 to 5 held over 121,280,495 alerts, with 0.18 to 0.31 wrong visits in 10,000. Promise 1 rests on 857 positions, and promise 5 leaves out the first 150 s and the 65 s round the rack.
+All 116,414,491 webhooks arrived, by count and checksum. No generator was refused anything, and no node turned a connection away. The nodes used 42 cores.
+
+| By slice | 0.6.0, in runs 6 and 7 | Run 11 |
+|---|---|---|
+| p99 from 150 s on | 5.8 to 12.5 s | 0.47 to 2.7 s, and under 1 s in ten |
+| The same without the 65 s | 0.32 to 2.6 s | 0.27 to 0.96 s |
+| Slowest alert of the first 150 s | 58 and 13 s | 16.5 s |
+| Slowest alert round the lost rack | 71 and 46 s | 14.3 s, and at most 5.6 s in eleven |
+| Full collections | 4 and 8, in 20 minutes | 2, in 11 minutes |
+
+| Seconds | Typical | p99 | Seconds with a p99 over 1 s | Slowest | Computing | Kernel and network | Waiting for the disk | Stolen | Idle | Threads that wait for a core |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0 to 10, cold code | 1,395 ms | 3,647 ms | 86% | 10.6 s | 67 | 18 | 0 | 4 | 6 | 165 |
+| 10 to 80, new devices | 228 ms | 464 ms | 13% | 16.5 s | 53 | 27 | 0.3 | 3 | 13 | 140 |
+| 80 to 360, all 24 splits | 147 ms | 293 ms | 3% | 4.4 s | 37 | 18 | 0.7 | 4 | 35 | 54 |
+| 360 to 545, calm | 135 ms | 263 ms | 0 | 1.3 s | 33 | 14 | 0.9 | 3 | 45 | 32 |
+| 545 to 570, the rack is cut off | 210 ms | 517 ms | 27% | 14.3 s | 31 | 15 | 1.1 | 2 | 46 | 61 |
+| 570 to 610, it is back at 587 | 176 ms | 340 ms | 8% | 4.5 s | 41 | 17 | 0.9 | 3 | 34 | 73 |
+| 610 to 660 | 140 ms | 269 ms | 0 | 1.1 s | 33 | 15 | 0.9 | 1 | 45 | 33 |
+
+The idle cores of the rack's loss include the lost rack's 30.
+
+| Phase | Half | 90% | Last | Why the last was last |
+|---|---|---|---|---|
+| A node's saves take under 250 ms | 35 s | 90 s | 125 s | Two machines were slow. Their commits took two to four times as long as others' |
+| The 24 shards have split | 224 s | 311 s | 359 s | A node takes part in one at a time. A split stood for 175 ms as a rule, and 1.2 s at most |
+| The rack's 19 shards have owners, from the cut | 1.1 s | 1.2 s | 1.3 s | The election's time-out. None had to load an engine |
+| The rack owns them again, from its return | 9 s | 13 s | Over 23 s | One node had two full collections as it took on engines |
+
+## What stands in the way
+
+1. **The first ten seconds have no core to spare.** The compiler takes 16 cores, and sockets and virtual threads 21, most of them for webhooks. 165 threads wait for a core.
+2. **After a rack's loss, eight nodes are nearly full.** Between 550 and 560 s, four survivors had under one idle core. The latest shard went to the slowest machine, which had been left two shards and now had four. Senders also took busy survivors for silent, and connected again. I did not trace how much each of those adds.
+3. **Webhooks cost 37% of the nodes' CPU while devices are new, and 27% when calm,** counting all virtual threads. In run 9 parking and waking threads was about a third of that. An event loop that gathers for a millisecond might save half of those wakes, but would slow the largest operator's sink, which waits for each answer. I did not build it.
+4. **Heaps are 70 to 75% live,** so the collector takes 6 cores and the plan gave up 14 standbys. An idle engine of 830,000 devices took about 0.78 GB, where the budget counts 0.52. Each of its slices has some 20 objects for each of 18,000 operators, which came to about 1 GB on a node. Making those only when they are needed is what I would try next.

@@ -62,6 +62,31 @@ The redraw reached reporting devices in 9.9 s at p99, and the last silent one in
 | 100 to 134 | 174 ms | 399 ms | 5.2 s | 20 | 6 | 0.2 | 1.2 | 8 |
 | From 134 | 137 ms | 279 ms | 5.2 s | 5 | 2 | 0.2 | 0.6 | 28 |
 
+## After the work on speed
+
+The build is 77cadc3f, with seed 7822, on machines whose loop took 1.4 to 2.7 s. Promises 1 to 4 held over 31.7M alerts, with 0.30 to 0.36 wrong visits in 10,000.
+**The storm drained in 28 s, against 34 s before, a target of 20 and a limit of 10.** Each is one run, on other machines than the last.
+
+| Phase | Half | 90% and last | Why the last was last |
+|---|---|---|---|
+| The dead node's two shards have owners | Under 2 s | Under 2 s | The election's time-out |
+| The redraw reaches a slice's reporting devices | 18.3 s | 18.6 s | Not traced. 99% of the devices took 7.8 s |
+| It reaches the silent ones | 22.7 s | 28.3 s | Not traced. 99% of the devices took 14.2 s |
+| A slice's storm has drained | 27.6 s | 27.9 s | One of the two nodes with three shards |
+| A slice has the last alert of the backlogs that came whole | 27.9 s | 29.9 s | The drain |
+| The returned node owns its shards, from its start | 16 s | 17 s | It served after 6 s, and then got six checkpoints |
+| A slice has the storm's last alert | 91 s | 91 s | A backlog that lost a position waits 60 s after the drain |
+
+| Seconds | Typical | p99 | Slowest | Cores of 36: computing | Kernel and network | Waiting for the disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| 0 to 10 | 152 ms | 326 ms | 0.8 s | 13 | 2 | 0.1 | 0.1 | 20 |
+| 10 to 100 | 117 ms | 217 ms | 0.4 s | 5 | 2 | 0.1 | 0.1 | 30 |
+| 100 to 130 | 146 ms | 351 ms | 1.8 s | 21 | 6 | 0.2 | 0.4 | 8 |
+| From 130 | 117 ms | 228 ms | 0.8 s | 5 | 2 | 0.2 | 0.2 | 30 |
+
+**The cost of the work stands in the way.** From 104 to 120 s a survivor had only 0.3 to 1.2 of its 6 cores idle, and the idle cores above include the dead node's. The engine took 42% of the CPU, the compiler 11%, the collector 7% and history 6%.
+So better balance could gain a tenth, and 20 s need a position to cost a quarter less.
+
 ## The runs that broke 0.6.0
 
 Both have heaps of 5.7 GB, which is the manual's figure for one fleet, and the storm at second 40.
@@ -70,17 +95,21 @@ Both have heaps of 5.7 GB, which is the manual's figure for one fleet, and the s
 
 That is 13M devices, 2.5M positions a second and three storms, with a node killed at 45 s. With 0.6.0 three nodes ran out of heap, after 253 full collections in all.
 
-| | 5a127728 | 7f075d51 |
-|---|---|---|
-| Nodes that died | One, at 277 s, in a split | None |
-| Full collections | 82 in 390 s | 6 in 290 s |
-| Live heap of the fullest node while shards split | 5.4 to 5.8 GB | 4.4 to 5.1 GB |
-| The largest operator is refused for memory | From about 120 s | From 105 to 471 s |
+| | 5a127728 | 7f075d51 | 77cadc3f |
+|---|---|---|---|
+| I ended it after | 500 s | 560 s | 800 s |
+| Nodes that died | One, at 277 s, in a split | None | None |
+| Full collections | 82 in 390 s | 6 in 290 s | 21 |
+| Live heap of the fullest node while shards split | 5.4 to 5.8 GB | 4.4 to 5.1 GB | 4.3 to 4.6 GB |
+| The dead node's two shards had no owner for | 3 and 11 s | 12 and 19 s | 12 and 27 s |
 
 The first run's heap dump showed what the budget had missed in 0.6.0 too: [former owners kept their engines](bugs/former-owners-keep-their-engines.md).
 
-In the second, 65M held positions filled the budget, and then stayed until 380 s on idle nodes. The gateways were stuck behind the refused operator, and their delay lengthened the very waits whose end would free the memory.
-After that the backlog came in at about 250,000 positions a second, as late positions. **I ended the run at 560 s, before it was all in, so its alerts were not checked.** Two shards had no owner for 12 and 19 s after the kill, though each had two sound replicas. The elected ones took that long to catch up.
+**The cluster no longer dies, but it does not recover, and no run's alerts could be checked.**
+
+- From about 110 s, 55 to 65M held positions filled the budget, and the largest operator was refused. The gateways were stuck behind it, and their delay lengthened the very waits whose end would free the memory. So the nodes stood idle until 330 or 380 s, and the backlog then came in spurts, as late positions.
+- In the last run nothing was held from 700 s on. The budget was still 105% full, and that operator was still refused, with backlog to send. I take that for what devices remember of an outage, which lasts for a day. The heaps were 70 to 75% live.
+- The dead node's shards each had two sound replicas. The elected ones took that long to load and catch up on full cores.
 
 ### A slow disk beside a wiped node
 
