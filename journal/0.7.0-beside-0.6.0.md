@@ -30,7 +30,32 @@ In the drain the two survivors computed for 80 to 89% of their cores' time, idle
 The threads that apply entries had 39 to 44% of the cores, replication 12 to 13%, history and checkpoints 8 to 9%, the collector 6 to 7%, the compiler 5 to 6%, and the senders' connections 4 to 5%.
 A node held up to 18M positions, and its live heap reached 5.3 GB.
 
-The slowest live alerts were not the kill's, which cost 2.5 to 4.2 s. They were due as the drain ended, and [that was traced later](bugs/end-of-a-storm-stops-all-waits.md).
+The slowest live alerts were not the kill's, which cost 2.5 to 4.2 s. They were due as the drain ended.
+
+## `all` with a kill, after the work on speed
+
+Build 65ab04b8 has all of that work. The command is `one-machine.py ./waypost all SEED 40 95 55:kill`, which is shorter than the first comparison's: the storm comes at second 50, and the live load ends 85 s later. No run's wait was over 9 s.
+The generator of 0.6.0 does not give the two figures that are missing.
+
+| Seconds, for seeds 8401; 8402; 8403 | Target | 0.6.0 | 65ab04b8 |
+|---|---|---|---|
+| The storm has drained | Half of 0.6.0's | 67.1; 66.0; 72.2 | 75.5; 67.6; 72.7 |
+| Its last alert, of a device whose whole backlog came | 15 after the drain | | 77.6; 67.6; 76.0 |
+| Of any device | | 134; 140; 140 | 139; 131; 137 |
+| Live alerts' p99 | 0.5 | 1.93; 0.74; 0.75 | 0.79; 0.73; 0.65 |
+| Their worst 10 s | | 3.1; 3.2; 1.7 | 2.4; 2.0; 2.0 |
+| The slowest | 3 | 6.4; 13.8; 11.1 | 3.9; 2.5; 3.1 |
+| The redraw: reporting devices at p99 | 10 | 10.4; 9.1; 9.3 | 8.6; 8.8; 8.8 |
+| Silent ones at p99 | | | 16.3; 16.2; 15.8 |
+| Silent ones, the slowest | 20 | 67; 26; 28 | 31; 27; 27 |
+| The first 40 s: the slowest alert | 5 | 7.1; 2.6; 4.4 | 3.0; 2.6; 2.1 |
+| Wrong visits in 10,000 | | 0.54; 0.40; 0.40 | 0.40; 0.25; 0.28 |
+| Full collections | None | None | None |
+| Batches refused, all for a `hole` | | 61; 42; 131 | 367; 235; 294 |
+
+**The drain misses its target, and was longer in every pair,** by 13, 2 and 1%. The survivors computed for 83 to 91% of their cores' time, and the threads that apply entries had 42 to 46%.
+**The slowest live alert takes under a third as long,** by the medians, though only one run of three met its target. The live heap reached 4.6 GB.
+In the first run of 0.6.0 the generator itself was up to 1.3 s late at p99, in some 10 s, which may count against that release.
 
 ## The main number
 
